@@ -7,8 +7,8 @@ const PAGE_COUNT = 3;
 function startWrite(db, { operation, idOffset, rankOffset }, current) {
   const id = (current.id + idOffset) % KEY_COUNT;
   const fields = { rank: (current.rank + rankOffset) % KEY_COUNT, value: current.value + 1 };
-  const write =
-    operation === "insert" ? db.insert("items", { id, ...fields }) : db[operation]("items", id, fields);
+  const parameters = { insert: [{ id, ...fields }], delete: [id] }[operation] ?? [id, fields];
+  const write = db[operation]("items", ...parameters);
   return write.catch(() => {}); // the row exists, or does not
 }
 

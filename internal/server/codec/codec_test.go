@@ -87,6 +87,14 @@ func TestTypesLeftToTheLibrary(t *testing.T) {
 	}{Raw: []byte(`{"a": 1}`), Number: "1.5", Any: []any{1, "a"}, Tree: tree{[]*tree{nil}}})
 	_, err := For[float64]().AppendJSON(nil, new(math.NaN()))
 	require.ErrorContains(t, err, "NaN")
+	type stop struct {
+		Rate  float64 `json:"rate"`
+		Extra any     `json:"extra"`
+	}
+	_, err = For[[]stop]().AppendJSON(nil, &[]stop{{}, {Rate: math.Inf(1)}})
+	require.ErrorContains(t, err, `field "[1].rate"`)
+	_, err = For[stop]().AppendJSON(nil, &stop{Extra: map[string]float32{"toll": float32(math.NaN())}})
+	require.Regexp(t, `field "extra".*/toll.*NaN`, err)
 }
 
 func FuzzDecodeArgumentsMatchesLibrary(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"github.com/go-json-experiment/json"
@@ -144,7 +145,7 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 		return strconv.AppendInt(dst, *(*int64)(source), 10), nil
 	case reflect.Float64:
 		if !value.IsFinite(*(*float64)(source)) {
-			return nil, errors.New("JSON cannot represent NaN or an infinity")
+			return nil, &pathError{cause: errors.New("JSON cannot represent NaN or an infinity")}
 		}
 		return value.AppendNumber(dst, *(*float64)(source)), nil
 	case reflect.Pointer:
@@ -166,9 +167,33 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 	}
 	encoded, err := Marshal(variable.Interface())
 	if err != nil {
-		return nil, &DataError{err, fmt.Sprintf("the value of the Go type %v cannot be encoded as JSON", c.goType)}
+		// Only this mode locates the value.
+		_, located := json.Marshal(variable.Interface(), libraryOptions, jsonv1.ReportErrorsWithLegacySemantics(false))
+		return nil, &pathError{cause: &DataError{cmp.Or(located, err), fmt.Sprintf("the value of the Go type %v cannot be encoded as JSON", c.goType)}}
 	}
 	return append(dst, encoded...), nil
+}
+
+// pathError locates a value that cannot be encoded.
+type pathError struct {
+	cause error
+	path  string // such as .stops[2].rate, as far as structs and slices lead
+}
+
+func (e *pathError) Error() string {
+	if e.path == "" {
+		return e.cause.Error()
+	}
+	return fmt.Sprintf("field %.200q: %v", strings.TrimPrefix(e.path, "."), e.cause)
+}
+
+func (e *pathError) Unwrap() error { return e.cause }
+
+func prependStep(err error, step string) error {
+	if located, hasPath := errors.AsType[*pathError](err); hasPath {
+		located.path = step + located.path
+	}
+	return err
 }
 
 // DataError is an error whose text may quote a value or a key of a map.
@@ -187,7 +212,7 @@ func (c *Codec) appendSlice(dst []byte, slice *sliceHeader, depth int) (_ []byte
 			dst = slices.Grow(dst, length) // append would grow it by a quarter, and so copy it five times over
 		}
 		if dst, err = c.element.appendJSON(dst, unsafe.Add(slice.data, uintptr(index)*c.element.size), depth+1); err != nil {
-			return nil, err
+			return nil, prependStep(err, "["+strconv.Itoa(index)+"]")
 		}
 		dst = append(dst, ',')
 	}
@@ -206,7 +231,7 @@ func (c *Codec) appendStruct(dst []byte, source unsafe.Pointer, depth int) (_ []
 		if member.codec.kind == reflect.String {
 			dst = value.AppendString(dst, *(*string)(address))
 		} else if dst, err = member.codec.appendJSON(dst, address, depth+1); err != nil {
-			return nil, err
+			return nil, prependStep(err, "."+member.name)
 		}
 		dst = append(dst, ',')
 	}

@@ -114,3 +114,22 @@ func BenchmarkIteration(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkRuntime measures the fixed cost of a run, and the parts of the runtime that add to it.
+func BenchmarkRuntime(b *testing.B) {
+	const loop = `let sum = 0; for (let index = 0, count = 1e5; index < count; index++) sum += index & 1;`
+	for _, benchmark := range []struct{ name, body string }{
+		{"empty", ``},
+		{"loop", loop},
+		{"loopBesideBigInt", loop + `return String(BigInt(sum));`},
+		{"URL", `return new URL("https://a.example/b?c=d").searchParams.get("c");`},
+		{"structuredClone", `return structuredClone({ id: "a", stops: [1, 2] });`},
+	} {
+		b.Run(benchmark.name, func(b *testing.B) {
+			app := newTestApp(b, `export const run = query(() => {`+benchmark.body+`});`)
+			for b.Loop() {
+				app.requireValue("app:run", "{}")
+			}
+		})
+	}
+}

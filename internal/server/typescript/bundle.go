@@ -65,7 +65,7 @@ func buildBundle(root string, onRead func(file string)) ([]byte, error) {
 	if !slices.ContainsFunc(entryPoints, func(entry esbuild.EntryPoint) bool { return entry.OutputPath == schemaModule }) {
 		return nil, fmt.Errorf("%s is not an app directory: it has no schema.ts", root)
 	}
-	outputs, err := runBundler(root, entryPoints, esbuild.Plugin{Name: "observer", Setup: func(build esbuild.PluginBuild) {
+	outputs, err := runBundler(root, entryPoints, true, esbuild.Plugin{Name: "observer", Setup: func(build esbuild.PluginBuild) {
 		build.OnLoad(esbuild.OnLoadOptions{Filter: ".", Namespace: "file"}, func(request esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 			onRead(request.Path)
 			return esbuild.OnLoadResult{}, nil // esbuild loads the file itself
@@ -78,7 +78,7 @@ func buildBundle(root string, onRead func(file string)) ([]byte, error) {
 	for _, entry := range entryPoints {
 		name := entry.OutputPath
 		code, sourceMap := outputs[name+".js"], outputs[name+".js.map"]
-		result.Modules = append(result.Modules, bundledModule{Name: name, Code: restoreSwitchFunctions(code, sourceMap), SourceMap: sourceMap})
+		result.Modules = append(result.Modules, bundledModule{Name: name, Code: correctAsyncFields(restoreSwitchFunctions(code, sourceMap)), SourceMap: sourceMap})
 	}
 	return json.Marshal(result)
 }
@@ -135,8 +135,9 @@ func isForeignDirectory(root, directory string) bool {
 	return err == nil
 }
 
-// runBundler returns the contents of each output file by its path.
-func runBundler(root string, entryPoints []esbuild.EntryPoint, plugins ...esbuild.Plugin) (map[string]string, error) {
+// runBundler returns the contents of each output file by its path. keepsNames adds code that restores the name of
+// each function and class, which the bundler may change.
+func runBundler(root string, entryPoints []esbuild.EntryPoint, keepsNames bool, plugins ...esbuild.Plugin) (map[string]string, error) {
 	result := esbuild.Build(esbuild.BuildOptions{
 		AbsWorkingDir:       root,
 		Outdir:              root,
@@ -149,8 +150,10 @@ func runBundler(root string, entryPoints []esbuild.EntryPoint, plugins ...esbuil
 		Sourcemap:           esbuild.SourceMapExternal,
 		SourcesContent:      esbuild.SourcesContentExclude,
 		LegalComments:       esbuild.LegalCommentsNone,
-		LogOverride:         map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError},
-		Plugins:             append(plugins, esbuild.Plugin{Name: libraryName, Setup: serveLibrary}),
+		KeepNames:           keepsNames,
+		// With the second message, the bundler replaces a reference to a class by a throw, even in a closure that runs later.
+		LogOverride: map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError, "class-name-will-throw": esbuild.LogLevelError},
+		Plugins:     append(plugins, esbuild.Plugin{Name: libraryName, Setup: serveLibrary}),
 	})
 	if len(result.Errors) > 0 {
 		return nil, formatMessages(result.Errors)
@@ -170,8 +173,8 @@ func serveLibrary(build esbuild.PluginBuild) {
 	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + libraryName + "$"}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		return resolve("index.ts")
 	})
-	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + runtimeEntryPoint + "$"}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
-		return resolve("runtime/index.ts")
+	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + runtimeEntryPrefix}, func(request esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return resolve(strings.TrimPrefix(request.Path, libraryName+"/") + ".ts")
 	})
 	build.OnResolve(esbuild.OnResolveOptions{Filter: "^readset/(client|react)$"}, func(request esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		text := fmt.Sprintf(`%q is for clients, but this file is deployed as functions; move client code to a directory `+

@@ -2,14 +2,13 @@ package typescript
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 
-	esbuild "github.com/evanw/esbuild/pkg/api"
 	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/server/function"
@@ -18,12 +17,8 @@ import (
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
-const (
-	runtimeEntryPoint = "readset/server/runtime"
-	// Stack traces show these names. Only the module's has a source map.
-	runtimeFileName = "runtime.js"
-	moduleFileName  = "module.js"
-)
+// moduleFileName is the name of a bundled module in stack traces.
+const moduleFileName = "module.js"
 
 // Code is a loaded bundle. It implements catalog.Code.
 type Code struct {
@@ -40,6 +35,7 @@ type Code struct {
 type module struct {
 	name      string
 	codeHash  uint64
+	seed      [32]byte // of the random numbers of top-level code
 	bytecode  quickjs.Bytecode
 	stacks    *stackMapper
 	functions []declaration
@@ -95,14 +91,14 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 
 // addModule returns the recurring jobs that the module exports, as JSON.
 func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
-	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), stacks: newStackMapper(source)}
+	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), seed: sha256.Sum256([]byte(source.Code)), stacks: newStackMapper(source)}
 	var functionsText, schemaText []byte
 	sandbox, err := newInstance(c, loaded, func(i *instance) error {
 		var err error
 		if loaded.bytecode, err = i.vm.Compile(moduleFileName, source.Code); err != nil {
 			return err
 		}
-		exports, err := i.vm.Evaluate(loaded.bytecode)
+		exports, err := i.evaluateModule()
 		if err == nil {
 			functionsText, err = i.describe("describeFunctions", exports)
 		}
@@ -179,22 +175,3 @@ func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 	}
 	return bound, nil
 }
-
-// getRuntimeBytecode compiles the embedded code that hosts a module.
-var getRuntimeBytecode = sync.OnceValues(func() (bytecode quickjs.Bytecode, err error) {
-	outputs, err := runBundler("/", []esbuild.EntryPoint{{InputPath: runtimeEntryPoint, OutputPath: "runtime"}})
-	if err != nil {
-		return bytecode, err
-	}
-	vm, err := quickjs.New(defaultLimits)
-	if err != nil {
-		return bytecode, err
-	}
-	defer vm.Close()
-	err = vm.Run(func() error {
-		vm.OmitDebugInformation()
-		bytecode, err = vm.Compile(runtimeFileName, outputs[runtimeFileName])
-		return err
-	})
-	return bytecode, err
-})

@@ -2,27 +2,15 @@ package typescript
 
 import (
 	"encoding/base64"
-	"fmt"
 	"testing"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // evaluateQuery returns the result of an async query with the body, as JSON.
 func evaluateQuery(t *testing.T, body string) string {
 	return newTestApp(t, "export const run = query(async () => {"+body+"});").requireValue("app:run", "{}")
-}
-
-// checkQueryResult returns an error unless evaluateQuery returns expected.
-func checkQueryResult(t *testing.T, expected, body string) error {
-	t.Helper()
-	if actual := evaluateQuery(t, body); actual != expected {
-		return fmt.Errorf("the query returned %s instead of %s", actual, expected)
-	}
-	return nil
 }
 
 func TestAsUintNEqualsABitMask(t *testing.T) {
@@ -43,9 +31,6 @@ func TestClosuresKeepTheVariablesOfTheirIteration(t *testing.T) {
 		"exception in a loop":        `for (const n of [0, 1, 2]) try { for (const id of [n]) { keep(() => id); throw 0; } } catch {}`,
 		"exception in catch":         `for (const n of [0, 1, 2]) try { try { throw n; } catch (id) { keep(() => id); throw 0; } } catch {}`,
 		"return that finally ends":   `for (const n of [0, 1, 2]) try { const id = n; keep(() => id); return; } finally { continue; }`,
-		"loop in eval":               `eval("for (let id = 0; id < 3; id++) { keep(() => id); continue; }");`,
-		"closure in eval":            `(function () { for (const n of [0, 1, 2]) try { const id = n; keep(eval("() => id")); throw 0; } catch {} })();`,
-		"Function constructor":       `new Function("keep", "for (let id = 0; id < 3; id++) { keep(() => id); continue; }")(keep);`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, "[0,1,2]", evaluateQuery(t, `const closures = [], keep = (closure) => closures.push(closure);`+loop+`return closures.map((get) => get());`))
@@ -67,8 +52,7 @@ func TestParameterExpressionsShareTheParametersWithTheBody(t *testing.T) {
 		"async function":            `(async (rate, read = () => rate) => { rate *= await 2; return read(); })(1)`,
 		"computed method name":      `(async () => ({ [await String(0)](rate, read = () => rate) { rate *= 2; return read(); } })[0](1))()`,
 		"derived constructor":       `new (class extends Object { #factor = 2; constructor(rate, read = () => rate) { super(); rate *= this.#factor; this.rate = read(); } })(1).rate`,
-		"eval in a default value":   `(function (rate, read = eval("() => rate")) { rate *= 2; return read(); })(1)`,
-		"eval in the body":          `(function (rate, read = () => rate) { var factor = 2; eval("rate = factor * arguments[0]"); return read(); })(1)`,
+		"var of the own name":       `(function rate(self = rate) { var rate = 1; return rate + (typeof self === "function"); })()`,
 		"hoisted function":          `((rate, read = () => rate) => { double(); return read(); function double() { rate *= 2; } })(1)`,
 		"var in other code":         `((rate, read = () => /[)}]/.test("}") * rate) => { "var rate"; (() => { var rate; })(); rate *= 2; return read(); })(1)`,
 		"var of a parameter":        `((rate, read = () => rate) => { rate += 2; return rate - read(); { var rate; } })(1)`,
@@ -79,26 +63,8 @@ func TestParameterExpressionsShareTheParametersWithTheBody(t *testing.T) {
 		"var of a computed key":     `((key) => (({ [key]: rate }) => { var key; return rate; })({ id: 2 }))("id")`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The bundler renames variables, but not in the source of the Function constructor.
-			require.Equal(t, "[2,2]", evaluateQuery(t, fmt.Sprintf(`return [await %s, await new Function(%q)()];`, expression, `"use strict"; return `+expression)))
-		})
-	}
-}
-
-func TestParameterScopesOutsideStrictMode(t *testing.T) {
-	for name, expression := range map[string]string{
-		"function in a block":                `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
-		"function in a block before let":     `((rate) => (function (read = () => rate) { { function rate() {} } let rate = 3; return rate - read(); })())(1)`,
-		"function in a block before const":   `(function (read = () => 1) { { function rate() {} } const rate = 2; return rate; })()`,
-		"labeled function of a parameter":    `(function (rate, read = () => rate) { label: function rate() { return 1; } return rate() + read(); })(1)`,
-		"var arguments":                      `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
-		"var in eval":                        `(function (rate, first = rate++, read = () => rate) { eval("var rate"); return rate === undefined && read(); })(1)`,
-		"eval in the body":                   `(function (rate, read = () => rate) { eval(""); rate *= 2; return read(); })(1)`,
-		"var in the eval of a default value": `(function (_ = eval("var rate = 1"), read = () => rate) { eval("var rate = 3"); return rate - read(); })()`,
-		"block function of a parameter":      `(function (rate, read = () => rate) { { function rate() {} } rate *= 2; return read(); })(1)`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			require.Equal(t, "2", evaluateQuery(t, fmt.Sprintf(`return (0, eval)(%q);`, expression)))
+			require.Equal(t, "2", evaluateQuery(t, "return "+expression))
+			require.Equal(t, evaluation{Value: 2.0}, newEvaluator(t)(expression), "without the bundler, which renames variables")
 		})
 	}
 }
@@ -106,97 +72,6 @@ func TestParameterScopesOutsideStrictMode(t *testing.T) {
 func TestLengthExcludesARestParameter(t *testing.T) {
 	require.Equal(t, "[0,1,2,1,1]", evaluateQuery(t, `
 		return [(...[a]) => a, (a, ...{ b }) => b, (a, [b], ...[c = 1]) => c, (a, b = 1, ...[c]) => c, (a, ...b) => b].map(({ length }) => length);`))
-}
-
-// formatFunctionCall returns the body of a query that runs source outside strict mode, and returns its result or the name of its error.
-func formatFunctionCall(source string) string {
-	return fmt.Sprintf(`try { return String(new Function(%q)()); } catch (error) { return error.name; }`, source)
-}
-
-func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
-	for _, test := range []struct{ name, source, expected string }{
-		{"block before let", `{ { function rate() {} } let rate; } return rate;`, "ReferenceError"},
-		{"block before let and var", `{ { function rate() {} } let rate; } var rate; return rate;`, "undefined"},
-		{"block before let in an arrow function", `var rate = 1; return (factor => { { { function rate() {} } let rate; } return rate * factor; })(2);`, "2"},
-		{"block before let in eval", `eval("{ { function rate() {} } let rate; }"); return rate;`, "ReferenceError"},
-		{"block in eval inside let", `let rate = 1; eval("{ function rate() {} }"); return rate;`, "1"},
-		{"block function arguments", `const before = typeof arguments; { function arguments() {} } return [before, typeof arguments];`, "object,function"},
-		{"identity of a block function", `let inner; { inner = rate; function rate() {} } return inner === rate;`, "true"},
-		{"name of a pattern parameter", `return (function ({ rate }) { { function rate() {} } return rate; })({ rate: 1 });`, "1"},
-		{"let of a pattern parameter", `return (function ({ rate }) { let rate; })({});`, "SyntaxError"},
-		{"let and function in eval", `eval("let rate; function rate() {}");`, "SyntaxError"},
-		{"let after a second var", `var rate; { var rate; let rate; }`, "SyntaxError"},
-		{"let after a second var and a nested function", `var rate; function inner(id) { { let id; } } { var rate; let rate; }`, "SyntaxError"},
-		{"nested functions in a repeated eval", `const source = "(function (id) { { let id; } return (function (id) { { let id; } return id; })(id); })(1)"; return [eval(source), eval(source)];`, "1,1"},
-		{"let of a catch pattern", `try {} catch ([rate]) { let rate; }`, "SyntaxError"},
-		{"let after an empty catch block", `try {} catch ([rate]) {} { let rate = 1; return rate; }`, "1"},
-		{"class named arguments", `class arguments {}`, "SyntaxError"},
-		{"label before var", `label: function rate() {} var rate = 1; return rate;`, "1"},
-		{"label after var of parameter", `return (function (rate, read = () => rate) { var rate; label: function rate() {} return typeof rate; })(1);`, "function"},
-		{"label and comments", "return rate(); var rate; first: second: /* a */ // b\n function /**/ rate() { return 1; }", "1"},
-		{"label after a URL", "var rate, url = 'http://'; label: function rate() {}\nfunction other() {} return typeof rate;", "function"},
-		{"label after a misleading comment", "// type: function\nvar other; label: function rate() {} return typeof rate;", "function"},
-		{"receiver of a function from eval", `return (function (rate = 1) { eval("function rate() { return this; }"); return rate() === globalThis; })();`, "true"},
-		{"label in a block", `const before = typeof rate; { label: function rate() {} } return [before, typeof rate];`, "undefined,function"},
-		{"label in strict mode", `"use strict"; eval("label: function rate() {}");`, "SyntaxError"},
-		{"label and other colons", `label: function rate() {} var rate; return ["a: function b", { a: function b() {} }.a.name, (0 ? 0 : function c() {}).name];`, "a: function b,b,c"},
-		{"var in the other branch", `if (0) function rate() {} else { var rate; } return typeof rate;`, "undefined"},
-		{"read in the else branch", `if (0) function rate() {} else return typeof rate;`, "undefined"},
-		{"read in the first branch", `if (1) return typeof rate; else function rate() {}`, "undefined"},
-		{"functions in both branches", `if (1) function rate() { return 1; } else function rate() { return 2; } return rate();`, "1"},
-		{"branch after a misleading comment", "// an (async) function\nvar other; if (0) function rate() {} else return typeof rate;", "undefined"},
-		{"call before a block function", "{ const before = String(typeof rate)\nfunction rate() {} return before; }", "function"},
-		{"comment before the function of a case", "switch (1) { case 0: // ()\nfunction rate() {} case 1: return typeof rate; }", "function"},
-		{"text with a label and a branch", `return () => { a: function b() {} if (b) function c() {} };`, "() => { a: function b() {} if (b) function c() {} }"},
-		{"var in two evals", `eval("var rate = 1"); eval("var rate"); return [rate, delete rate, typeof rate];`, "1,true,undefined"},
-		{"parameter arguments and eval", `return (function (arguments) { eval(""); return arguments; })(1);`, "1"},
-		{"parameter of the own name and eval", `return (function rate(rate) { eval(""); return rate; })(1);`, "1"},
-		{"var of the own name", `return (function rate() { eval("var rate = 1"); return typeof rate; })();`, "number"},
-		{"assignment to the own name", `"use strict"; (function rate() { (() => { eval(""); rate = 1; })(); })();`, "TypeError"},
-		{"computed key of a parameter", `var key = "id"; return (function ({ [key]: rate }) { eval(""); var key; return rate; })({ id: 1 });`, "1"},
-		{"own name after delete", `return (function rate() { eval("var rate = 1"); return [delete rate, typeof rate]; })();`, "true,function"},
-		{"ignored assignment to the own name", `return (function rate() { (() => eval("rate = 1"))(); return typeof rate; })();`, "function"},
-		{"own name of each closure", `const all = []; while (all.length < 2) all.push(function rate() { return eval("rate"); }); return all.map((get) => get() === get);`, "true,true"},
-		{"var of the own name and a default value", `return (function rate(self = rate) { var rate = 1; return [typeof self, rate]; })();`, "function,1"},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			require.Equal(t, `"`+test.expected+`"`, evaluateQuery(t, formatFunctionCall(test.source)))
-		})
-	}
-}
-
-func TestAssignmentBeforeConstThrowsAReferenceError(t *testing.T) {
-	// The bundler rejects an assignment to a constant, but does not parse the source of eval or the Function constructor.
-	for _, assignment := range []string{`rate = 2`, `[rate] = [2]`, `for (rate of [2]);`, `(() => { rate = 2; })()`, `eval("rate = 2")`} {
-		statement := `try { ` + assignment + ` } catch (error) { names.push(error.name); }`
-		require.Equal(t, `"ReferenceError,TypeError"`,
-			evaluateQuery(t, formatFunctionCall(`const names = [];`+statement+`const rate = 1;`+statement+`return names;`)), assignment)
-	}
-	require.Equal(t, `"ReferenceError"`, evaluateQuery(t, `try { eval("rate = 2"); const rate = 1; return rate; } catch (error) { return error.name; }`))
-}
-
-func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, formatFunctionCall(`with ({}) rate = 2; const rate = 1;`)))
-}
-
-func TestBundledFunctionCompilesFromItsText(t *testing.T) {
-	require.Equal(t, `[4,3,true]`, evaluateQuery(t, `const copyFunction = (original) => new Function("return " + original)();
-		return [copyFunction((rate: number) => rate * 2)(2), new (copyFunction(class { rate = 3; }))().rate, String(Date.now).includes("[native code]")];`))
-}
-
-func TestKnownIssueFunctionToStringOmitsALargeSource(t *testing.T) {
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"() => 1"`, `return String((0, eval)("() => 1" + " ".repeat(256 << 10)));`))
-}
-
-func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
-	for _, test := range []struct{ name, source, expected string }{
-		{"var of a parameter with a computed key", `var key = "id"; return (function ({ [key]: rate }) { eval("var rate"); return rate; })({ id: 1 });`, "undefined"},
-		{"function of a catch parameter", `try { throw 1; } catch (rate) { eval("function rate() {}"); return typeof rate; }`, "number"},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, checkQueryResult(t, `"`+test.expected+`"`, formatFunctionCall(test.source)))
-		})
-	}
 }
 
 func TestFunctionOfOneCaseIsInitializedInTheOthers(t *testing.T) {
@@ -226,10 +101,6 @@ func TestMinifiedSwitchFunctionWithASourceMapLoads(t *testing.T) {
 	require.Equal(t, "3", app.requireValue("app:run", "{}"))
 }
 
-func TestKnownIssueAssignmentToAFunctionNameIsIgnored(t *testing.T) {
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"TypeError"`, formatFunctionCall(`(function rate() { (() => { "use strict"; rate = 1; })(); })();`)))
-}
-
 // The source map is that of a minifier which has inlined a variable of an earlier line into the substitution.
 func TestTemplateThatResemblesASwitchFunctionKeepsItsText(t *testing.T) {
 	const sourceMap = `{"version":3,"names":["formatExample","options","name"],"sources":["source.js"],"mappings":"OAAO,SAASA,cAAcC,GAE5B,MAAO,iBADMA,EAAQC,sBAGvB"}`
@@ -242,24 +113,8 @@ func TestTemplateThatResemblesASwitchFunctionKeepsItsText(t *testing.T) {
 	require.Equal(t, `"Example:\nlet rate = function() {}"`, app.requireValue("app:run", "{}"))
 }
 
-func TestKnownIssuePropertyNamedElseCausesASyntaxError(t *testing.T) {
-	const declarations = "\nfunction other() {} label: function rate() {} var rate; return typeof rate;"
-	require.NoError(t, checkQueryResult(t, `"function"`, formatFunctionCall("Math.else"+declarations)))
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"function"`, formatFunctionCall("Math. else"+declarations)))
-}
-
-func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {
-	for _, statements := range []string{
-		`let get; class Item { [(get = () => Item, "key")] = 1; } return get() === Item;`,
-		`return ((rate, copy = eval("rate")) => { var rate; return copy; })(true);`,
-	} {
-		knownissue.ExpectFailure(t, checkQueryResult(t, "true", `try {`+statements+`} catch (error) { return error.name; }`))
-	}
-}
-
-func TestKnownIssuePowerOfTwoPrintsAnExtraDigit(t *testing.T) {
+func TestTextOfEveryPowerOfTwoParsesToIt(t *testing.T) {
 	require.Equal(t, "[]", evaluateQuery(t, `return Array.from({ length: 2098 }, (_, index) => 2 ** (index - 1074)).filter((value) => Number(String(value)) !== value);`))
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"5.960464477539063e-8"`, `return [-24].map((exponent) => String(2 ** exponent))[0];`))
 }
 
 func TestComparisonsFollowTheOrderOfValues(t *testing.T) {
@@ -365,21 +220,6 @@ func TestAsyncGeneratorSettlesEveryQueuedRequest(t *testing.T) {
 	}
 }
 
-func TestEvalHasTheContextOfItsCaller(t *testing.T) {
-	require.Equal(t, `[1,2,3,true,"undefined","SyntaxError","SyntaxError",true,true]`, evaluateQuery(t, `
-		const getErrorName = (source) => { try { (0, eval)(source); } catch (error) { return error.name; } };
-		class Base { get inherited() { return 3; } }
-		class Derived extends Base {
-			constructor(local) {
-				eval("super()");
-				this.results = eval("[local, arguments[1], super.inherited, new.target === this.constructor]");
-			}
-		}
-		const isStrict = "(function () { return this === undefined; })()";
-		return [...new Derived(1, 2).results, (0, eval)("typeof getErrorName"), getErrorName("new.target"), getErrorName("for ("),
-			eval(isStrict), !(0, eval)(isStrict)];`))
-}
-
 func TestStackHasThePositionsOfCorrectedCode(t *testing.T) {
 	app := newTestApp(t, `
 export const run = query(async () => {
@@ -389,4 +229,64 @@ export const run = query(async () => {
   }
 });`)
 	require.Regexp(t, `^Error: invalid\n    at valueOf \(app.ts:4:\d+\)\n    at .*app.ts:5:9\)?$`, app.requireThrown("app:run").Detail)
+}
+
+func TestCodeGenerationThrowsAnEvalError(t *testing.T) {
+	for _, expression := range []string{
+		`eval("1")`, `(0, eval)("1")`, `Function("return this")`, `new Function()`, `(() => {}).constructor("")`,
+		`(async () => {}).constructor("")`, `(function* () {}).constructor("")`, `(async function* () {}).constructor("")`,
+		`new (class extends Function {})("")`,
+	} {
+		require.Equal(t, "true", evaluateQuery(t, `try { `+expression+` } catch (error) { return error instanceof EvalError; }`), expression)
+	}
+}
+
+func TestFunctionsAndClassesKeepTheirNames(t *testing.T) {
+	const library = `export class NotFound extends Error { constructor() { super(); Object.setPrototypeOf(this, NotFound.prototype); this.name = new.target.name; } }
+		export function find() {} export const load = () => {};`
+	app, err := loadApp(t, writeApp(t, map[string]string{"_a.ts": library, "_b.ts": library,
+		"app.ts": testImports + `import * as a from "./_a"; import * as b from "./_b";
+			class Money { static zero() { return new Money(); } }
+			export const run = query(() => [Money.name, ...[a, b].flatMap(({ NotFound, find, load }) => [new NotFound().name, find.name, load.name])].join());`,
+	}), defaultLimits)
+	require.NoError(t, err)
+	require.Equal(t, `"Money,NotFound,find,load,NotFound,find,load"`, app.requireValue("app:run", "{}"))
+}
+
+func TestEverySourceOfBigIntsComparesCorrectlyOrFails(t *testing.T) {
+	evaluate := newEvaluator(t)
+	for _, source := range []string{
+		`-500n`, `-5000000000000000000000n`, `(() => () => -500n)()()`, `BigInt(-500)`, `BigInt64Array.of("-500")[0]`, `-BigUint64Array.of("500")[0]`,
+		`-new DataView(Uint32Array.of(1, 1).buffer).getBigUint64(0)`,
+	} {
+		require.Equal(t, evaluation{Value: true}, evaluate(source+` < -99.5`), source)
+	}
+	for _, source := range []string{`globalThis["Big" + "Int"](-500)`, `globalThis["Big" + "Int64Array"].of("1")`, `new DataView(new ArrayBuffer(8))["getBig" + "Int64"](0)`} {
+		require.Contains(t, evaluate(source).Refusal, "not supported under a computed name", source)
+	}
+}
+
+func TestFieldsMayBeNamedLikeModifiers(t *testing.T) {
+	require.Equal(t, `[["async","get","set","static"],["async"],["async","key"],1," async;\n"]`, evaluateQuery(t, `
+		class Options { async?: boolean; get?: 1; set?: 1; static?: 1; static async?: boolean; *list() { yield 1; } }
+		class Computed { async?: boolean; [String("key")]?: 1; }
+		return [Object.keys(new Options()), Object.keys(Options), Object.keys(new Computed()), ...new Options().list(), `+"String.raw` async;\n`];"))
+}
+
+func TestUsingDisposesInReverseOrder(t *testing.T) {
+	require.Equal(t, `["async","sync","body"]`, evaluateQuery(t, `const events = [];
+		try {
+			using first = { [Symbol.dispose]() { events.push("sync"); } };
+			await using second = { async [Symbol.asyncDispose]() { await 0; events.push("async"); } };
+			throw "body";
+		} catch (error) { return [...events, error]; }`))
+}
+
+func TestArrayFromAsync(t *testing.T) {
+	app := newTestApp(t, `export const run = mutation(async (ctx) => {
+		await ctx.db.insert("notes", { text: "a" });
+		return Promise.all([Array.fromAsync(ctx.db.query("notes"), async ({ text }, index) => text + index),
+			Array.fromAsync(new Set([Promise.resolve(1), 2])), Array.fromAsync({ length: 1, 0: Promise.resolve(3) })]);
+	});`)
+	require.Equal(t, `[["a0"],[1,2],[3]]`, app.requireValue("app:run", "{}"))
 }

@@ -114,7 +114,10 @@ func (i *instance) explainLoadError(err error) error {
 	if !isThrown {
 		return err
 	}
-	detail := i.describeException(exception).Detail
+	return i.newLoadError(i.describeException(exception).Detail)
+}
+
+func (i *instance) newLoadError(detail string) error {
 	position := fmt.Sprintf("module %q", i.module.name)
 	if match := firstFramePattern.FindStringSubmatch(detail); match != nil {
 		position = match[1]

@@ -108,6 +108,10 @@ func loadApp(t testing.TB, directory string, limits quickjs.Limits) (*testApp, e
 	if err != nil {
 		return nil, err
 	}
+	return loadBundle(t, encodedBundle, limits)
+}
+
+func loadBundle(t testing.TB, encodedBundle []byte, limits quickjs.Limits) (*testApp, error) {
 	pairs := btree.NewBTreeGOptions(func(a, b kv.Pair) bool { return bytes.Compare(a.Key, b.Key) < 0 }, btree.Options{NoLocks: true})
 	app := &testApp{t: t, snapshot: &memorySnapshot{pairs: pairs}}
 	code, err := loadWithLimits(encodedBundle, slog.New(slog.NewTextHandler(&app.log, nil)), limits)

@@ -78,18 +78,29 @@ func TestConcurrentRunsShareNoState(t *testing.T) {
 
 func TestQueriesArePure(t *testing.T) {
 	for expression, expected := range map[string]string{
-		`Date.now()`:                           "a query cannot use the current time",
-		`new Date()`:                           "a query cannot use the current time",
-		`Date()`:                               "a query cannot use the current time",
-		`new (new Date(0).constructor)()`:      "a query cannot use the current time",
-		`new (class extends Date {})()`:        "a query cannot use the current time",
-		`Math.random()`:                        "a query cannot use random numbers",
-		`crypto.randomUUID()`:                  "a query cannot use random numbers",
-		`ctx.db.insert("notes", { text: "" })`: "a query cannot write",
+		`Date.now()`:                      "a query cannot use the current time",
+		`new Date()`:                      "a query cannot use the current time",
+		`Date()`:                          "a query cannot use the current time",
+		`new (new Date(0).constructor)()`: "a query cannot use the current time",
+		`new (class extends Date {})()`:   "a query cannot use the current time",
+		`Math.random()`:                   "a query cannot use random numbers",
+		`crypto.randomUUID()`:             "a query cannot use random numbers",
+		`crypto.getRandomValues(new Uint8Array(1))`:                      "a query cannot use random numbers",
+		`await Promise.resolve().then(() => Date.now()).catch(() => {})`: "a query cannot use the current time",
 	} {
-		thrown := newTestApp(t, `export const test = query((ctx) => `+expression+`);`).requireThrown("app:test")
+		thrown := newTestApp(t, `export const test = query(async () => { try { return `+expression+` } finally { return "caught" } });`).requireThrown("app:test")
 		assert.Contains(t, thrown.Message, expected, expression)
+		assert.Contains(t, thrown.Detail, "app.ts:1:", expression)
 	}
+	app := newTestApp(t, `export const test = query((ctx) => ctx.db.insert("notes", { text: "" }));`)
+	assert.Contains(t, app.requireThrown("app:test").Message, "a query cannot write")
+}
+
+func TestTopLevelCodeHasAFixedClockAndSeed(t *testing.T) {
+	const source = `const values = [Date.now(), Math.random() === Math.random(), Math.random()]; export const test = query(() => values);`
+	result := newTestApp(t, source).requireValue("app:test", "{}")
+	assert.Regexp(t, `^\[0,false,0\.\d+\]$`, result)
+	assert.Equal(t, result, newTestApp(t, source).requireValue("app:test", "{}"))
 }
 
 func TestMutationsGetTimeAndRandomnessFromTheCall(t *testing.T) {

@@ -32,11 +32,11 @@ func (i *instance) newHost() quickjs.Value {
 			return result, err
 		}))
 	}
-	add("get", 2, i.newEnqueuer(operationGet))
-	add("insert", 2, i.newEnqueuer(operationInsert))
-	add("patch", 3, i.newEnqueuer(operationPatch))
-	add("replace", 3, i.newEnqueuer(operationReplace))
-	add("delete", 2, i.newEnqueuer(operationDelete))
+	add("get", 3, i.newEnqueuer(operationGet))
+	add("insert", 3, i.newEnqueuer(operationInsert))
+	add("patch", 4, i.newEnqueuer(operationPatch))
+	add("replace", 4, i.newEnqueuer(operationReplace))
+	add("delete", 3, i.newEnqueuer(operationDelete))
 	add("take", 2, i.newScanner(i.takeRows))
 	add("first", 1, i.newScanner(i.takeFirstRow))
 	add("unique", 1, i.newScanner(i.takeUniqueRow))
@@ -51,6 +51,15 @@ func (i *instance) newHost() quickjs.Value {
 	add("getTime", 0, i.getTime)
 	add("getRandom", 0, i.getRandom)
 	add("log", 2, i.writeLog)
+	add("refuse", 1, i.refuseWithMessage)
+	add("checkFieldPath", 2, i.checkFieldPath)
+	add("importWebModule", 1, i.importWebModule)
+	add("parseUrl", 2, i.parseURL)
+	add("setUrlComponent", 3, i.setURLComponent)
+	add("encodeUtf8", 1, i.encodeUTF8)
+	add("decodeUtf8", 2, i.decodeUTF8)
+	add("encodeBase64", 1, i.encodeBase64)
+	add("decodeBase64", 1, i.decodeBase64)
 	add("applyLocale", 5, i.newLocaleFunction())
 	return i.vm.NewObject(i.vm.NewShape(names), functions)
 }
@@ -100,20 +109,17 @@ func (i *instance) getClaim(arguments []quickjs.Value) (quickjs.Value, error) {
 	return i.vm.ParseJSON(claim)
 }
 
-// checkImpure refuses a source of nondeterminism everywhere but in a mutation.
+// checkImpure refuses a source of nondeterminism in a query.
 func (i *instance) checkImpure(source string) error {
-	switch {
-	case i.function == nil:
-		return function.NewUsageError("top-level code cannot use %s; use it inside a mutation", source)
-	case i.function.kind != function.Mutation:
-		return function.NewUsageError("a query cannot use %s, because its result must depend only on the database, "+
-			"its arguments and the caller; pass the value as an argument, or store it from a mutation", source)
+	if i.function == nil || i.function.kind == function.Mutation {
+		return nil
 	}
-	return nil
+	return i.refuse(function.NewUsageError("a query cannot use %s, because its result must depend only on the database, "+
+		"its arguments and the caller; pass the value as an argument, or store it from a mutation", source))
 }
 
 func (i *instance) getTime([]quickjs.Value) (quickjs.Value, error) {
-	return quickjs.NewNumber(float64(i.call.WallClock.UnixMilli())), i.checkImpure("the current time")
+	return quickjs.NewNumber(float64(i.call.WallClock.UnixMilli())), i.checkImpure("the current time (the clock of Date.now() and new Date())")
 }
 
 func (i *instance) getRandom([]quickjs.Value) (quickjs.Value, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
@@ -31,7 +32,7 @@ type instance struct {
 	resultText []byte
 }
 
-// run is the state of the current run. It is zero while a module loads.
+// run is the state of the current run. It has no function and no session while a module loads.
 type run struct {
 	function *boundFunction
 	call     function.Call
@@ -46,7 +47,7 @@ type run struct {
 
 // newInstance installs the runtime in a new VM and then calls load, under the limits of a run.
 func newInstance(code *Code, loaded *module, load func(*instance) error) (*instance, error) {
-	runtimeBytecode, err := getRuntimeBytecode()
+	runtimeModules, err := getRuntimeModules()
 	if err != nil {
 		return nil, fmt.Errorf("compile the TypeScript runtime: %w", err)
 	}
@@ -56,13 +57,16 @@ func newInstance(code *Code, loaded *module, load func(*instance) error) (*insta
 	}
 	i := &instance{vm: vm, code: code, module: loaded}
 	err = vm.Run(func() error {
-		if err := i.installRuntime(runtimeBytecode); err != nil {
+		if err := i.installRuntime(runtimeModules[mainRuntimeModule]); err != nil {
 			return err
 		}
 		return i.explainLoadError(load(i))
 	})
 	if err != nil {
 		vm.Close()
+		if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
+			err = i.newLoadError(refused.cause.Detail)
+		}
 		if _, isExplained := errors.AsType[loadError](err); !isExplained {
 			err = fmt.Errorf("load module %q: %w", loaded.name, err)
 		}
@@ -75,6 +79,7 @@ func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
 	if i.runtime, err = i.vm.Evaluate(bytecode); err != nil {
 		return err
 	}
+	i.vm.WatchUndefinedVariables(i.checkUndefinedVariable)
 	contexts, err := i.callRuntime("install", i.newHost())
 	if err != nil {
 		return err
@@ -84,9 +89,20 @@ func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
 	return nil
 }
 
+// evaluateModule runs the top-level code and returns the exports. Its clock and random numbers are the same in every VM.
+func (i *instance) evaluateModule() (quickjs.Value, error) {
+	i.call = function.Call{WallClock: time.UnixMilli(0), Seed: i.module.seed}
+	if !i.module.bytecode.SupportsBigInt {
+		if _, err := i.callRuntime("refuseBigInts"); err != nil {
+			return quickjs.Undefined, err
+		}
+	}
+	return i.vm.Evaluate(i.module.bytecode)
+}
+
 // prepareModule evaluates the module, and makes the result the starting state of every run.
 func (i *instance) prepareModule() error {
-	exports, err := i.vm.Evaluate(i.module.bytecode)
+	exports, err := i.evaluateModule()
 	if err != nil {
 		return err
 	}
@@ -147,6 +163,8 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 	if errors.Is(err, quickjs.ErrOutOfMemory) {
 		// Memory use is a function of the data that was read, so this is a result like any other.
 		thrown = function.NewLimitError("%s used more than the limit of %d MiB of memory", f.name, i.code.limits.MemoryBytes>>20)
+	} else if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		thrown = refused.cause
 	} else if err != nil {
 		_ = i.session.Abort(err) // Finish returns it
 	}
@@ -185,7 +203,12 @@ func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
 	if err == nil && !i.operations.isEmpty() {
 		err = function.NewUsageError("a getter or toJSON method of the result used the database")
 	}
-	if validator := i.module.functions[i.function.index].resultValidator; err == nil && validator != nil {
+	validator := i.module.functions[i.function.index].resultValidator
+	if exception, isThrown := errors.AsType[*quickjs.Exception](err); isThrown && validator != nil {
+		// The message may have the path of a field that the validator would have kept from the caller.
+		err = &function.Error{Code: errorcode.FunctionError, Message: opaqueMessage, Detail: i.describeException(exception).Detail}
+	}
+	if err == nil && validator != nil {
 		if violation := validator.CheckJSON(text); violation != nil {
 			// The name of an undeclared field is as private as the field.
 			err = &function.Error{Code: errorcode.FunctionError, Message: opaqueMessage, Detail: `the result does not match "returns": ` + violation.Error()}

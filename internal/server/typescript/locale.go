@@ -2,11 +2,13 @@ package typescript
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"strings"
 
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/locale"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -43,6 +45,13 @@ func (h *localeHost) newRangeError(format string, arguments ...any) error {
 	return h.vm.NewRangeError(fmt.Sprintf(format, arguments...))
 }
 
+// refuseRequest ends the run for a request that Node.js would serve. The reason may quote data, so only the admin gets it.
+func (h *localeHost) refuseRequest(format string, arguments ...any) error {
+	cause := function.NewUsageError("Intl or a locale method got a locale, an option or a value that is not supported")
+	cause.Detail = "RangeError: " + fmt.Sprintf(format, arguments...)
+	return h.refuse(cause)
+}
+
 func (h *localeHost) applyLocale(arguments []quickjs.Value) (quickjs.Value, error) {
 	found, err := h.findFormat(arguments[0], arguments[1], arguments[2])
 	first, second := arguments[3], arguments[4]
@@ -61,7 +70,7 @@ func (h *localeHost) applyLocale(arguments []quickjs.Value) (quickjs.Value, erro
 func (h *localeHost) findFormat(kind, locales, options quickjs.Value) (_ any, err error) {
 	// JSON would omit an inherited option.
 	if options != quickjs.Undefined && !h.vm.IsPlainObject(options) {
-		return nil, h.newRangeError("options must be a plain object without getters")
+		return nil, h.refuseRequest("options must be a plain object without getters")
 	}
 	key := h.key[:0]
 	h.key = nil // a toJSON method may call a locale method
@@ -73,13 +82,17 @@ func (h *localeHost) findFormat(kind, locales, options quickjs.Value) (_ any, er
 		}
 	}
 	if key = append(key, '}'); len(key) > maxFormatKeyBytes {
-		return nil, h.newRangeError("locales and options exceed the limit of %d bytes", maxFormatKeyBytes)
+		return nil, h.refuseRequest("locales and options exceed the limit of %d bytes", maxFormatKeyBytes)
 	}
 	h.key = key
 	format, isCached := h.formats[string(key)]
 	if !isCached {
-		if format, err = newFormat(key); err != nil {
+		format, err = newFormat(key)
+		if _, isInvalid := errors.AsType[locale.InvalidRequestError](err); isInvalid {
 			return nil, h.newRangeError("%v", err)
+		}
+		if err != nil {
+			return nil, h.refuseRequest("%v", err)
 		}
 		if len(h.formats) == maxCachedFormatCount {
 			clear(h.formats)
@@ -119,7 +132,7 @@ func (h *localeHost) formatDate(format *locale.DateFormat, date quickjs.Value, h
 	if !hasParts {
 		var text strings.Builder
 		format.VisitParts(int64(milliseconds), func(_, value string) { text.WriteString(value) })
-		return h.vm.NewString(text.String()), nil
+		return h.vm.NewString(text.String()).Disown(), nil
 	}
 	var parts []quickjs.Value
 	shape := h.vm.NewShape([]quickjs.Atom{h.vm.NewAtom("type"), h.vm.NewAtom("value")})
@@ -132,20 +145,20 @@ func (h *localeHost) formatDate(format *locale.DateFormat, date quickjs.Value, h
 // formatNumber takes a number, or a string that it formats exactly.
 func (h *localeHost) formatNumber(format *locale.NumberFormat, number quickjs.Value) (quickjs.Value, error) {
 	if number.Kind() != quickjs.KindString {
-		return h.vm.NewString(format.FormatNumber(number.GetNumber())), nil
+		return h.vm.NewString(format.FormatNumber(number.GetNumber())).Disown(), nil
 	}
 	decimal, _ := h.vm.GetString(number)
 	if len(decimal) > maxDecimalBytes || !decimalPattern.MatchString(decimal) {
-		return quickjs.Undefined, h.newRangeError("a bigint or string to format must be a decimal number of at most %d characters", maxDecimalBytes)
+		return quickjs.Undefined, h.refuseRequest("a bigint or string to format must be a decimal number of at most %d characters", maxDecimalBytes)
 	}
-	return h.vm.NewString(format.FormatDecimal(decimal)), nil
+	return h.vm.NewString(format.FormatDecimal(decimal)).Disown(), nil
 }
 
 func (h *localeHost) compareStrings(collator *locale.Collator, first, second quickjs.Value) (quickjs.Value, error) {
 	firstText, _ := h.vm.GetString(first)
 	secondText, _ := h.vm.GetString(second)
 	if max(len(firstText), len(secondText)) > maxCollatedBytes {
-		return quickjs.Undefined, h.newRangeError("a string to compare exceeds the limit of %d bytes", maxCollatedBytes)
+		return quickjs.Undefined, h.refuseRequest("a string to compare exceeds the limit of %d bytes", maxCollatedBytes)
 	}
 	return quickjs.NewNumber(float64(collator.CompareStrings(firstText, secondText))), nil
 }

@@ -2,12 +2,9 @@ package typescript
 
 import (
 	"archive/zip"
-	"bufio"
-	"encoding/json"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -15,31 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
-
-// evaluateSource defines a function that returns the value of an expression, or the error that it throws.
-const evaluateSource = `function evaluate(expression) {
-	try { return { value: (0, eval)(expression) }; } catch (error) { return { error: String(error) }; }
-}`
-
-type evaluation struct {
-	Value any
-	Error string
-}
-
-func encodeJSON(t require.TestingT, value any) string {
-	text, err := json.Marshal(value)
-	require.NoError(t, err)
-	return string(text)
-}
-
-// newEvaluator evaluates expressions in a query.
-func newEvaluator(t testing.TB) func(expression string) evaluation {
-	app := newTestApp(t, evaluateSource+`export const test = query({ args: { expression: v.string() }, handler: (_, args) => evaluate(args.expression) });`)
-	return func(expression string) (result evaluation) {
-		require.NoError(t, json.Unmarshal([]byte(app.requireValue("app:test", encodeJSON(t, map[string]string{"expression": expression}))), &result))
-		return result
-	}
-}
 
 func TestLocaleMethods(t *testing.T) {
 	// A zone file of the machine must not replace the embedded one.
@@ -56,25 +28,25 @@ func TestLocaleMethods(t *testing.T) {
 		`new Date(0).toLocaleTimeString("en-US", {hour12: false})`:                  "00:00:00",
 		`new Date(0).toLocaleTimeString("en-GB", {hour12: true, hourCycle: "h23"})`: "12:00:00 am",
 		`new Date(NaN).toLocaleString()`:                                            "Invalid Date",
-		`[1805011199999, 1805011200000].map(Intl.DateTimeFormat("en", {` + chicago + `, timeStyle: "long"}).format).join()`:                     "1:59:59 AM CST,3:00:00 AM CDT",
-		`Intl.DateTimeFormat().resolvedOptions().timeZone`:                                                                                      "UTC",
-		`String(new Intl.Collator() instanceof Intl.Collator)`:                                                                                  "true",
-		`{ const options = {` + chicago + `}, format = new Intl.DateTimeFormat("en-CA", options); options.timeZone = "UTC"; format.format(0) }`: "1969-12-31",
-		`(1234.005).toLocaleString("en-US", {style: "currency", currency: "USD"})`:                                                              "$1,234.01",
-		`(-(10n ** 21n) - 1n).toLocaleString()`:                                                                                                 "-1,000,000,000,000,000,000,001",
-		`[1000, null, ` + date + `, "a"].toLocaleString("en-CA", {numberingSystem: "latn"})`:                                                    "1,000,,2027-01-08, 3:00:00 a.m.,a",
-		`new Float64Array([0.5]).toLocaleString("en", {style: "percent"})`:                                                                      "50%",
-		`["b", "Z", "é", "a", "B"].sort((a, b) => a.localeCompare(b)).join("")`:                                                                 "abBéZ",
-		`["T10", "T0a", "T9"].sort(new Intl.Collator("en", {numeric: true}).compare).join()`:                                                    "T0a,T9,T10",
-		`"iß".toLocaleUpperCase("en-US") + "É".toLocaleLowerCase()`:                                                                             "ISSé",
-		`[Date, Number, String, Array].flatMap((type) => Object.keys(type.prototype)).join()`:                                                   "",
-		`Array.from({length: 100}, (_, n) => n.toLocaleString("en", {minimumIntegerDigits: n % 21 + 1, maximumFractionDigits: n % 5})).at(-1)`:  "0,000,000,000,000,099",
+		`[1805011199999, 1805011200000].map(Intl.DateTimeFormat("en", {` + chicago + `, timeStyle: "long"}).format).join()`:                                      "1:59:59 AM CST,3:00:00 AM CDT",
+		`Intl.DateTimeFormat().resolvedOptions().timeZone`:                                                                                                       "UTC",
+		`String(new Intl.Collator() instanceof Intl.Collator)`:                                                                                                   "true",
+		`(() => { const options = {` + chicago + `}, format = new Intl.DateTimeFormat("en-CA", options); options.timeZone = "UTC"; return format.format(0) })()`: "1969-12-31",
+		`(1234.005).toLocaleString("en-US", {style: "currency", currency: "USD"})`:                                                                               "$1,234.01",
+		`(-(10n ** 21n) - 1n).toLocaleString()`:                                                                                                                  "-1,000,000,000,000,000,000,001",
+		`[1000, null, ` + date + `, "a"].toLocaleString("en-CA", {numberingSystem: "latn"})`:                                                                     "1,000,,2027-01-08, 3:00:00 a.m.,a",
+		`new Float64Array([0.5]).toLocaleString("en", {style: "percent"})`:                                                                                       "50%",
+		`["b", "Z", "é", "a", "B"].sort((a, b) => a.localeCompare(b)).join("")`:                                                                                  "abBéZ",
+		`["T10", "T0a", "T9"].sort(new Intl.Collator("en", {numeric: true}).compare).join()`:                                                                     "T0a,T9,T10",
+		`"iß".toLocaleUpperCase("en-US") + "É".toLocaleLowerCase()`:                                                                                              "ISSé",
+		`[Date, Number, String, Array].flatMap((type) => Object.keys(type.prototype)).join()`:                                                                    "",
+		`Array.from({length: 100}, (_, n) => n.toLocaleString("en", {minimumIntegerDigits: n % 21 + 1, maximumFractionDigits: n % 5})).at(-1)`:                   "0,000,000,000,000,099",
 	} {
 		assert.Equal(t, evaluation{Value: expected}, evaluate(expression), expression)
 	}
 }
 
-func TestUnsupportedLocalesAndOptionsThrow(t *testing.T) {
+func TestUnsupportedLocalesAndOptionsFailTheRun(t *testing.T) {
 	const format = `new Date(0).toLocaleString`
 	evaluate := newEvaluator(t)
 	for expression, expected := range map[string]string{
@@ -84,6 +56,7 @@ func TestUnsupportedLocalesAndOptionsThrow(t *testing.T) {
 		format + `({timeZone: "UTC"})`:                                                   `is not supported; use one of`,
 		format + `("en", {timezone: "America/Chicago"})`:                                 `option "timezone" is not supported`,
 		format + `("en", {timeZone: "Chicago"})`:                                         `timeZone must be the name of an IANA time zone, such as "America/Chicago", got "Chicago"`,
+		format + `("en", {timeZone: "PST"})`:                                             `timeZone must be`,
 		format + `("en", {timeZone: "Local"})`:                                           `timeZone must be`,
 		format + `("en", {timeZone: ""})`:                                                `timeZone must be`,
 		format + `("en", {timeZone: null})`:                                              `got null`,
@@ -114,11 +87,15 @@ func TestUnsupportedLocalesAndOptionsThrow(t *testing.T) {
 		`"i".toLocaleUpperCase("tr")`:                                                    `locale "tr" is not`,
 		`"I".toLocaleLowerCase("%s")`:                                                    `locale "%s" is not`,
 	} {
-		thrown := evaluate(expression).Error
+		result := evaluate(expression)
+		thrown := result.Refusal
+		if regexp.MustCompile(`"(Chicago|Local||%s)"|NaN`).MatchString(expression) {
+			thrown = result.Error // Node.js throws too, which is how libraries validate such values
+		}
 		assert.Regexp(t, "^RangeError: ", thrown, expression)
 		assert.Contains(t, thrown, expected, expression)
 	}
-	require.Contains(t, evaluate(`new Intl.DateTimeFormat().format()`).Error, "a query cannot use the current time")
+	require.Contains(t, evaluate(`new Intl.DateTimeFormat().format()`).Refusal, "a query cannot use the current time")
 }
 
 func TestFormatOfTopLevelCodeWorksInEveryRun(t *testing.T) {
@@ -126,37 +103,6 @@ func TestFormatOfTopLevelCodeWorksInEveryRun(t *testing.T) {
 		export const test = mutation(() => format.format());`)
 	for range 2 {
 		require.Equal(t, `"2030-01-01"`, app.requireValue("app:test", "{}"))
-	}
-}
-
-// startNode evaluates expressions in Node.js, which must have the CLDR version of the embedded patterns.
-func startNode(t *testing.T) func(expression string) evaluation {
-	var table struct{ CLDR string }
-	contents, err := os.ReadFile("locale/calendars.json")
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(contents, &table))
-	version, err := exec.CommandContext(t.Context(), "node", "-p", "process.versions.cldr").Output()
-	isUsable := err == nil && strings.TrimSpace(string(version)) == table.CLDR
-	if !isUsable && os.Getenv("CI") == "" {
-		t.Skipf("PATH has no Node.js with CLDR %s", table.CLDR)
-	}
-	require.True(t, isUsable, "expected Node.js with CLDR %s, got %q, error %v", table.CLDR, version, err)
-	// V8 replaces the narrow space before "PM" in format, but not in formatToParts. We do so in both.
-	command := exec.CommandContext(t.Context(), "node", "-e", evaluateSource+`
-		require("readline").createInterface(process.stdin).on("line", (line) => console.log(JSON.stringify(evaluate(JSON.parse(line))).replaceAll("\u202f", " ")));`)
-	command.Env, command.Stderr = append(os.Environ(), "TZ=UTC", "LC_ALL=en_US.UTF-8"), t.Output()
-	input, err := command.StdinPipe()
-	require.NoError(t, err)
-	output, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
-	decoder := json.NewDecoder(bufio.NewReader(output))
-	return func(expression string) (result evaluation) {
-		_, err := fmt.Fprintln(input, encodeJSON(t, expression))
-		require.NoError(t, err)
-		require.NoError(t, decoder.Decode(&result))
-		return result
 	}
 }
 
@@ -257,7 +203,7 @@ func TestLocaleMethodsMatchNode(t *testing.T) {
 			rapid.Check(t, func(t *rapid.T) {
 				for range expressionsPerCheck {
 					expression := drawExpression(t)
-					if actual := evaluate(expression); strings.HasPrefix(actual.Error, "RangeError: ") {
+					if actual := evaluate(expression); strings.HasPrefix(actual.Refusal, "RangeError: ") {
 						refusedCount++
 					} else {
 						require.Equal(t, evaluateInNode(expression), actual, expression)

@@ -2,6 +2,7 @@ package typescript
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -63,9 +64,17 @@ func (q *operationQueue) reset() {
 	*q = operationQueue{operations: q.operations[:0], keys: q.keys[:0]}
 }
 
-// newEnqueuer returns the method of ctx.db that queues one kind of operation.
+// newEnqueuer returns the method of ctx.db that queues one kind of operation. Its last parameter detects options, of
+// which it supports none.
 func (i *instance) newEnqueuer(kind operationKind) quickjs.HostFunction {
 	return func(arguments []quickjs.Value) (quickjs.Value, error) {
+		arguments, extraArguments := arguments[:len(arguments)-1], arguments[len(arguments)-1:]
+		if extraArguments[0].Kind() == quickjs.KindObject {
+			name, _, _ := strings.Cut(operationSignatures[kind], "(")
+			if _, err := i.callRuntime("refuseExtraArguments", i.vm.NewString(name), i.vm.NewArray(extraArguments)); err != nil {
+				return quickjs.Undefined, err
+			}
+		}
 		pending := operation{kind: kind, promise: i.vm.NewPromise(), site: i.vm.GetCallSite()}
 		if err := i.readOperation(&pending, arguments); err != nil {
 			return pending.promise, i.settle(pending.promise, quickjs.Undefined, err, nil)

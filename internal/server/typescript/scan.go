@@ -2,8 +2,11 @@ package typescript
 
 import (
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 	"github.com/readset/readset/internal/server/value"
@@ -106,6 +109,38 @@ func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, o
 	}
 	*bound = table.Bound{Kind: kind, Value: operand}
 	return nil
+}
+
+// checkFieldPath takes a table and the argument of FilterBuilder.field. A misspelled path would match no row.
+func (i *instance) checkFieldPath(arguments []quickjs.Value) (quickjs.Value, error) {
+	source, err := i.findTable(arguments[0])
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	path, _ := i.vm.GetString(arguments[1])
+	names := strings.Split(path, ".")
+	if column := source.FindColumn(names[0]); column != nil && canHavePath(column.Validator, names[1:]) {
+		return quickjs.Undefined, nil
+	}
+	for index, name := range names {
+		names[index] = schema.RedactName(name)
+	}
+	return quickjs.Undefined, i.refuse(function.NewUsageError("filter: table %q has no field %.200q; a path leads through objects, "+
+		"so use filter((row) => ...) for the elements of an array", source.Name, strings.Join(names, ".")))
+}
+
+// canHavePath reports whether some value of validator is a nest of objects with these names.
+func canHavePath(validator *schema.Validator, names []string) bool {
+	switch {
+	case len(names) == 0 || validator.Type == schema.TypeAny:
+		return true
+	case validator.Type == schema.TypeRecord:
+		return canHavePath(validator.Element, names[1:])
+	}
+	return slices.ContainsFunc(validator.Members, func(member *schema.Validator) bool { return canHavePath(member, names) }) ||
+		slices.ContainsFunc(validator.Fields, func(field schema.Field) bool {
+			return field.Name == names[0] && canHavePath(field.Validator, names[1:])
+		})
 }
 
 // filterRow returns row as an object, or undefined if the filter rejects it or there is an error.

@@ -82,22 +82,19 @@ func TestErrorMessagesQuoteNoData(t *testing.T) {
 		record: v.optional(v.record(v.string(), v.number())),
 		union: v.optional(v.union(v.object({ a: v.null() }), v.object({ b: v.null() }))),
 	}))`
-	app := newAppWithTable(t, `{ data: `+validator+` }`, `
-		export const run = mutation({ args: { call: v.string(), data: `+validator+` }, handler: (ctx, { call }) => (0, eval)("(ctx) => " + call)(ctx) });`)
 	calls := []string{
 		`ctx.scheduler.cancel("secret")`, `ctx.scheduler.runAt(4711e20, "app:run", {})`, `ctx.db.query("items").take(-4711)`,
 		`ctx.db.query("items").paginate({ numItems: 4711.5, cursor: null })`, `ctx.db.insert("items", { "secret@example": 1 })`,
 	}
 	for _, data := range []string{`{ record: { secret: null } }`, `{ secret: 1 }`, `{ union: { secret: 1 } }`, `{ record: { secret: "\ud800" } }`} {
-		calls = append(calls, `ctx.db.insert("items", { data: `+data+` })`, `ctx.scheduler.runAfter(0, "app:run", { call: "", data: `+data+` })`)
+		calls = append(calls, `ctx.db.insert("items", { data: `+data+` })`, `ctx.scheduler.runAfter(0, "app:run", { data: `+data+` })`)
 	}
 	for position, call := range calls {
-		outcome, err := app.run("app:run", encodeJSON(t, map[string]string{"call": call}))
-		require.NoError(t, err)
-		require.NotNil(t, outcome.Thrown, call)
-		assert.NotRegexp(t, `secret|711|`+opaqueMessage, outcome.Thrown.Message, call)
+		app := newAppWithTable(t, `{ data: `+validator+` }`, `export const run = mutation({ args: { data: `+validator+` }, handler: (ctx) => `+call+` });`)
+		thrown := app.requireThrown("app:run")
+		assert.NotRegexp(t, `secret|711|`+opaqueMessage, thrown.Message, call)
 		if position >= 5 {
-			assert.Contains(t, outcome.Thrown.Detail, "secret", "the admin gets the path of %s", call)
+			assert.Contains(t, thrown.Detail, "secret", "the admin gets the path of %s", call)
 		}
 	}
 }
@@ -108,10 +105,49 @@ func TestLongIteratorChainThrows(t *testing.T) {
 		`chain.drop(0)`, `chain.map((element) => element)`, `Iterator.concat(chain)`,
 		`Iterator.from(Object.setPrototypeOf(chain, { next: chain.next }))`,
 	} {
-		const loop = `{ let chain = [7].values(); for (let count = 0; count < length; count++) chain = `
-		assert.Equal(t, evaluation{Value: 7.0}, evaluate(`var length = 100;`+loop+link+`; chain.next().value }`), link)
-		assert.Contains(t, evaluate(`var length = 5000;`+loop+link+`; chain.next().value }`).Error, "stack overflow", link)
+		walkChain := `((length) => { let chain = [7].values(); while (length--) chain = ` + link + `; return chain.next().value; })`
+		assert.Equal(t, evaluation{Value: 7.0}, evaluate(walkChain+`(100)`), link)
+		assert.Contains(t, evaluate(walkChain+`(5000)`).Error, "stack overflow", link)
 	}
 	const closed = `Array(5000).fill().reduce((chain) => chain.drop(0), (function* () {})()).return()`
 	assert.Contains(t, evaluate(closed).Error, "stack overflow")
+}
+
+func TestResultThatJSONTurnsIntoNullFailsWithItsPath(t *testing.T) {
+	for result, expected := range map[string]string{
+		`NaN`: `the value is NaN`,
+		`{ first: { ids: [1] }, stops: [{}, { rate: 1 / 0 }] }`: `the field "stops[1].rate" is Infinity`,
+		`[[], [null, new Number(-Infinity)]]`:                   `the field "[1][1]" is -Infinity`,
+		`{ price: { toJSON: () => ({ cents: NaN }) } }`:         `the field "price.cents" is NaN`,
+		`{ due: new Date("soon") }`:                             `the field "due" is an invalid Date`,
+	} {
+		app := newTestApp(t, `const handler = () => (`+result+`);
+			export const read = query(handler), write = mutation(handler), checked = query({ returns: v.any(), handler });`)
+		assert.Contains(t, app.requireThrown("app:read").Message, expected)
+		assert.Contains(t, app.requireThrown("app:write").Message, expected)
+		checked := app.requireThrown("app:checked")
+		assert.Equal(t, opaqueMessage, checked.Message)
+		assert.Contains(t, checked.Detail, expected)
+	}
+}
+
+func TestFilterFollowsAPathOrFails(t *testing.T) {
+	app := newAppWithTable(t, `{ id: v.number(), drop: v.optional(v.union(v.null(), v.object({ zip: v.string() }))),
+		rates: v.optional(v.record(v.string(), v.string())), stops: v.optional(v.array(v.any())), extra: v.optional(v.any()) }`, `
+		export const seed = mutation((ctx) => [{ drop: { zip: "60601" } }, { drop: { zip: "1" }, rates: { a: "60601" } }, { drop: null },
+			{ extra: { a: { b: "60601" }, list: ["60601"] } }].forEach((row, id) => ctx.db.insert("items", { id, ...row })));
+		export const find = query({ args: { path: v.string() }, handler: (ctx, { path }) => Promise.all(["eq", "neq"].map(async (operator) =>
+			(await ctx.db.query("items").filter((q) => q[operator](q.field(path), "60601")).collect()).map(({ id }) => id).sort())).catch(() => "caught") });`)
+	app.requireValue("app:seed", "{}")
+	for path, expected := range map[string]string{
+		"drop.zip": "[[0],[1,2,3]]", "rates.a": "[[1],[0,2,3]]", "extra.a.b": "[[3],[0,1,2]]", "extra.a.b.length": "[[],[0,1,2,3]]",
+	} {
+		assert.Equal(t, expected, app.requireValue("app:find", `{"path":"`+path+`"}`), path)
+	}
+	for _, path := range []string{"dropp", "drop.zipp", "drop.zip.code", "stops.zip", "extra.list.first"} {
+		outcome, err := app.run("app:find", `{"path":"`+path+`"}`)
+		require.NoError(t, err)
+		require.NotNil(t, outcome.Thrown, path)
+		assert.Contains(t, outcome.Thrown.Message, `"`+path+`"`)
+	}
 }

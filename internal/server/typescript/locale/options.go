@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -29,10 +30,18 @@ type Request struct {
 	Options map[string]any
 }
 
+// InvalidRequestError is the error of a request that every implementation refuses, such as a time zone that does not
+// exist. Any other error means that this package lacks something.
+type InvalidRequestError struct{ error }
+
+// languageTagPattern matches every well-formed locale.
+var languageTagPattern = regexp.MustCompile(`^(?i)[a-z]{2,8}(-[a-z\d]{1,8})*$`)
+
 // optionReader consumes the options of a request, and keeps the first error.
 type optionReader struct {
-	options map[string]any // those not yet read
-	err     error
+	options   map[string]any // those not yet read
+	err       error
+	isInvalid bool // ECMA-402 refuses the request too
 }
 
 // newOptionReader also returns the element of supportedLocales that is the request's first choice.
@@ -54,6 +63,7 @@ func newOptionReader(request Request, supportedLocales []string) (*optionReader,
 		}
 	}
 	r.fail("locale %q is not supported; use one of %q", fmt.Sprint(requested), supportedLocales)
+	r.isInvalid = requested == name && !languageTagPattern.MatchString(name)
 	return r, defaultLocale
 }
 
@@ -97,6 +107,9 @@ func (r *optionReader) readInteger(name string, lowest, highest int) (value int,
 func (r *optionReader) finish() error {
 	if len(r.options) > 0 {
 		r.fail("option %q is not supported", slices.Min(slices.Collect(maps.Keys(r.options))))
+	}
+	if r.isInvalid {
+		return InvalidRequestError{r.err}
 	}
 	return r.err
 }

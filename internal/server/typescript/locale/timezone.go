@@ -38,9 +38,14 @@ func requireEmbedded[T any](result T, err error) T {
 	return result
 }
 
+// nonstandardZone matches the time zones that Node.js accepts beside those of the IANA database: offsets, and names from Java.
+var nonstandardZone = regexp.MustCompile(`^(?i)([-+]\d\d(:?\d\d)?|SystemV/.*|A[CEGRS]T|B[ES]T|C[ANST]T|E[AC]T|I[ES]T|JST|MIT|N[ES]T|P[LNRS]T|[SV]ST)$`)
+
 func (r *optionReader) readTimeZone() *time.Location {
 	name, isPresent := readOption(r, "timeZone", `the name of an IANA time zone, such as "America/Chicago"`, func(name string) bool {
-		return getZoneLoaders()[strings.ToLower(name)] != nil
+		exists := getZoneLoaders()[strings.ToLower(name)] != nil
+		r.isInvalid = r.isInvalid || !exists && !nonstandardZone.MatchString(name)
+		return exists
 	})
 	if !isPresent {
 		return time.UTC

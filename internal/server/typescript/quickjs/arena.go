@@ -25,11 +25,12 @@ type arenaHeader struct {
 }
 
 const (
-	// Each block is preceded by its capacity in bytes.
-	blockPrefixBytes = 8
-	minBlockBytes    = 64
-	maxBlockBytes    = 1 << 32
-	sizeClassCount   = 4 * 32 // four per power of two
+	// Each block is preceded by its capacity in bytes, plus hostBlockBit if VM.allocate returned it.
+	blockPrefixBytes   = 8
+	hostBlockBit       = 1
+	maxSmallBlockBytes = 256
+	maxBlockBytes      = 1 << 32
+	sizeClassCount     = 4 * 32 // each multiple of 8 up to maxSmallBlockBytes, then four per power of two
 )
 
 func mapArena(sizeBytes int) (arena, error) {
@@ -67,6 +68,16 @@ func (a arena) installAllocator(vm *VM) uintptr {
 	return uintptr(unsafe.Pointer(&header.functions))
 }
 
+// takeBlock returns a block of at least minBytes, whose prefix the caller must set.
+func (h *arenaHeader) takeBlock(minBytes int) (block uintptr, capacityBytes int) {
+	class, capacityBytes := findSizeClass(minBytes)
+	if block := h.freeLists[class]; block != 0 {
+		h.freeLists[class] = *at[uintptr](block)
+		return block, capacityBytes
+	}
+	return h.advance(capacityBytes), capacityBytes
+}
+
 // advance returns a new block of sizeBytes, a multiple of 8. When memory is exhausted it ends the
 // run, so the engine's own out-of-memory paths never execute.
 func (h *arenaHeader) advance(sizeBytes int) uintptr {
@@ -75,15 +86,17 @@ func (h *arenaHeader) advance(sizeBytes int) uintptr {
 	}
 	prefix := uintptr(unsafe.Pointer(h)) + uintptr(h.usedBytes)
 	h.usedBytes += blockPrefixBytes + sizeBytes
-	*at[int](prefix) = sizeBytes
 	return prefix + blockPrefixBytes
 }
 
 // findSizeClass returns the smallest class that holds sizeBytes, and its capacity.
 func findSizeClass(sizeBytes int) (class, capacityBytes int) {
-	last := max(sizeBytes, minBlockBytes) - 1
+	last := max(sizeBytes, 1) - 1
+	if last < maxSmallBlockBytes {
+		return last >> 3, last&^7 + 8
+	}
 	shift := bits.Len(uint(last)) - 3
-	return 4*shift + last>>shift&3, (last>>shift + 1) << shift
+	return 4*(shift+2) + last>>shift&3, (last>>shift + 1) << shift
 }
 
 func allocateBlock(_ *libc.TLS, stateAddress uintptr, size engine.Tsize_t) uintptr {
@@ -92,23 +105,18 @@ func allocateBlock(_ *libc.TLS, stateAddress uintptr, size engine.Tsize_t) uintp
 	if size > maxBlockBytes {
 		panic(abort{ErrOutOfMemory})
 	}
-	class, capacityBytes := findSizeClass(int(size))
+	block, capacityBytes := header.takeBlock(int(size))
+	*at[int](block - blockPrefixBytes) = capacityBytes
 	state.Fmalloc_size += engine.Tsize_t(capacityBytes)
-	if block := header.freeLists[class]; block != 0 {
-		header.freeLists[class] = *at[uintptr](block)
-		return block
-	}
-	return header.advance(capacityBytes)
+	return block
 }
 
 func freeBlock(_ *libc.TLS, stateAddress, block uintptr) {
-	sizeBytes := int(getBlockSize(nil, block))
-	class, capacityBytes := findSizeClass(sizeBytes)
-	if capacityBytes != sizeBytes {
-		return // made by VM.allocate; the next restore reclaims it
+	state, size := at[engine.TJSMallocState](stateAddress), getBlockSize(nil, block)
+	if *at[int](block - blockPrefixBytes)&hostBlockBit == 0 {
+		state.Fmalloc_size -= size // which triggers the cycle collector
 	}
-	state := at[engine.TJSMallocState](stateAddress)
-	state.Fmalloc_size -= min(state.Fmalloc_size, engine.Tsize_t(sizeBytes))
+	class, _ := findSizeClass(int(size))
 	header := at[arenaHeader](state.Fopaque)
 	*at[uintptr](block), header.freeLists[class] = header.freeLists[class], block
 }
@@ -126,13 +134,14 @@ func reallocateBlock(_ *libc.TLS, stateAddress, block uintptr, size engine.Tsize
 }
 
 func getBlockSize(_ *libc.TLS, block uintptr) engine.Tsize_t {
-	return engine.Tsize_t(*at[int](block - blockPrefixBytes))
+	return engine.Tsize_t(*at[int](block - blockPrefixBytes) &^ hostBlockBit)
 }
 
 // allocate returns memory that the engine takes for one of its own large blocks, with a reference
 // count of 1. It is several times cheaper than the engine's allocator.
 func (vm *VM) allocate(sizeBytes int) uintptr {
-	block := vm.arena.getHeader().advance((engineHeaderBytes + sizeBytes + 7) &^ 7)
+	block, capacityBytes := vm.arena.getHeader().takeBlock(engineHeaderBytes + sizeBytes)
+	*at[int](block - blockPrefixBytes) = capacityBytes | hostBlockBit
 	header := engine.TJSMallocBlockHeader{Fblock_size_idx: 0xff, Fref_count: 1}
 	header.Fu.Fblock_idx = engine.MFREE_NIL
 	*at[engine.TJSMallocBlockHeader](block) = header
@@ -147,9 +156,5 @@ func (vm *VM) newCString(text string) uintptr {
 	return address
 }
 
-// newFreeableCString is newCString with the engine's allocator, which reuses the memory after js_free.
-func (vm *VM) newFreeableCString(text string) uintptr {
-	address := engine.Xjs_mallocz(vm.tls, vm.context, engine.Tsize_t(len(text)+1))
-	copy(getBytes(address, len(text)), text)
-	return address
-}
+// deallocate makes a result of allocate or newCString available to later allocations of the run.
+func (vm *VM) deallocate(address uintptr) { engine.Xjs_free(vm.tls, vm.context, address) }

@@ -100,14 +100,14 @@ func (vm *VM) await(awaited Value, index int32) {
 	promise := awaited
 	if !vm.isPlainPromise(awaited) {
 		promise = vm.convertToPromise(awaited)
-		vm.release(awaited)
+		vm.Release(awaited)
 		if promise.tag == engine.EJS_TAG_EXCEPTION {
 			vm.Reject(vm.continuations[index].promise, vm.takeException())
 			return
 		}
 	}
 	vm.subscribe(promise, index)
-	vm.release(promise)
+	vm.Release(promise)
 }
 
 // convertToPromise is Promise.resolve.

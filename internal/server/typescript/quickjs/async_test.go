@@ -49,13 +49,12 @@ func drawAsyncExpression(t *rapid.T, depth int) string {
 // Continuations must be indistinguishable from the engine's implementation, also when a run
 // changes from one to the other.
 func TestContinuationsMatchTheEngine(t *testing.T) {
-	vm, trace := loadFunction(t, testLimits, `export default (source, collectGarbage) => {
+	vm, trace := loadFunction(t, testLimits, `export default ([tickCount, evaluate], collectGarbage) => {
 		const events = [], log = (value) => void events.push(JSON.stringify(value));
 		let ticks = Promise.resolve();
-		const tickCount = Number(source.slice(0, 2));
 		for (let tick = 0; tick < tickCount; tick++) ticks = ticks.then(() => log("tick"));
 		const shared = (async () => await "shared")(), late = ticks.then(() => "late");
-		try { Promise.resolve(eval(source.slice(2))).then(log, (error) => log(["rejected", error])) } catch (error) { log(error) }
+		try { Promise.resolve(evaluate(log, shared, late, collectGarbage)).then(log, (error) => log(["rejected", error])) } catch (error) { log(error) }
 		return () => events.join();
 	}`)
 	defer vm.Close()
@@ -69,9 +68,11 @@ func TestContinuationsMatchTheEngine(t *testing.T) {
 		return nil
 	}))
 	record := func(t *rapid.T, source string, continuationBytes int) (history string) {
-		vm.continuationLimitBytes = len(vm.snapshot) + continuationBytes
 		require.NoError(t, vm.Run(func() error {
-			getEvents, err := vm.Call(trace, vm.NewString(source), collect)
+			program := compileInRun(t, vm, source)
+			clear(vm.arena.getHeader().freeLists[:]) // or the garbage of the compiler would delay the switch
+			vm.continuationLimitBytes = vm.arena.getHeader().usedBytes + continuationBytes
+			getEvents, err := vm.Call(trace, program, collect)
 			require.NoError(t, err)
 			require.NoError(t, vm.RunJobs())
 			engine.XJS_RunGC(vm.tls, vm.runtime)
@@ -85,7 +86,8 @@ func TestContinuationsMatchTheEngine(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		// Ticks show the timing of each job. Without them, the engine's queue is often empty.
-		source := rapid.SampledFrom([]string{"0 ", "3 ", "40"}).Draw(t, "tick count") + drawAsyncExpression(t, 5)
+		source := fmt.Sprintf("export default [%d, (log, shared, late, collectGarbage) => (%s)]",
+			rapid.SampledFrom([]int{0, 3, 40}).Draw(t, "tick count"), drawAsyncExpression(t, 5))
 		expected := record(t, source, 0)
 		require.Equal(t, expected, record(t, source, continuationHeapBytes), source)
 		require.Equal(t, expected, record(t, source, rapid.IntRange(0, 1<<17).Draw(t, "switch point")), source)

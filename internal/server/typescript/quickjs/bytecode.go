@@ -27,11 +27,6 @@ func (i instruction) getLabel() label { return label(binary.NativeEndian.Uint32(
 // getScope returns the operand of enter_scope or leave_scope.
 func (i instruction) getScope() uint32 { return uint32(binary.NativeEndian.Uint16(i[1:])) }
 
-// getVariable returns the operands of scope_get_var or scope_put_var.
-func (i instruction) getVariable() (name engine.TJSAtom, scope uint16) {
-	return binary.NativeEndian.Uint32(i[1:]), binary.NativeEndian.Uint16(i[5:])
-}
-
 // findLabels returns the index of the definition of each label in code.
 func findLabels(code []instruction) map[label]int {
 	indexes := map[label]int{}
@@ -44,8 +39,8 @@ func findLabels(code []instruction) map[label]int {
 }
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
-func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef) bool {
-	output := assembler{vm: vm, parser: parser, isConstant: map[scopedName]bool{}, containsEval: map[*engine.TJSFunctionDef]bool{}}
+func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef, supportsBigInt bool) bool {
+	output := assembler{vm: vm, parser: parser, supportsBigInt: supportsBigInt}
 	output.correctFunction(root)
 	engine.Xjs_free(vm.tls, vm.context, output.sourceCopy)
 	return !output.hasFailed
@@ -61,15 +56,13 @@ type assembler struct {
 	code      []byte        // the output
 	hasFailed bool          // with a pending exception
 
-	isConstant   map[scopedName]bool
-	containsEval map[*engine.TJSFunctionDef]bool // the function, or one nested in it, has a direct eval
-	parsedBodies []parsedBody                    // not yet erased, in the order of their parses
-	sourceCopy   uintptr                         // the input of parser once eraseNestedBodies has changed it, or 0
+	supportsBigInt bool
+	parsedBodies   []parsedBody // not yet erased, in the order of their parses
+	sourceCopy     uintptr      // the input of parser once eraseNestedBodies has changed it, or 0
 }
 
 // correctFunction rewrites a parsed function and those nested in it.
 func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
-	a.indexConstants(function)
 	for child := range listChildren(function) {
 		a.correctFunction(child)
 	}
@@ -77,26 +70,8 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	a.decodeFunction()
 	// The pattern of a rest parameter is not counted as an argument, but the parser adds it to the function's length.
 	function.Fdefined_arg_count = min(function.Fdefined_arg_count, function.Farg_count)
-	if hasArgument(function, engine.EJS_ATOM_arguments) {
-		function.Fhas_arguments_binding = 0 // or an eval would add the arguments object, which hides that parameter
-	}
-	if len(findBlockFunctions(function)) > 0 {
-		a.rewriteFunction(correctBlockFunctions)
-	}
-	if a.parser.Fis_module == 0 { // the bundler has checked a module
-		a.rejectInvalidDeclarations()
-	}
-	if function.Fis_eval != 0 && function.Feval_type == engine.MJS_EVAL_TYPE_DIRECT && function.Fglobal_var_count > 0 {
-		a.rewriteFunction(correctEvalVariables)
-	}
-	if slices.ContainsFunc(a.input, a.isConstantAssignment) {
-		a.rewriteFunction(correctConstantAssignments)
-	}
 	if function.Farg_count > 0 && function.Fhas_simple_parameter_list == 0 || a.hasOpcode[engine.EOP_rest] {
 		a.correctParameters()
-	}
-	if a.isOwnNameRedeclared() {
-		function.Fis_func_expr = 0 // or an eval would add a variable for the function's own name, which hides that declaration
 	}
 	if a.hasOpcode[engine.EOP_for_await_of_start] || a.hasOpcode[engine.EOP_initial_yield] {
 		a.rewriteFunction(correctForAwait)
@@ -104,17 +79,11 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	if a.hasOpcode[engine.EOP_async_yield_star] {
 		a.rewriteFunction(correctDelegatedReturn)
 	}
-	if !isListEmpty(&function.Fchild_list) || function.Fhas_eval_call != 0 {
+	if !isListEmpty(&function.Fchild_list) {
 		a.rewriteFunction(correctScopes)
 	}
-	if slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
+	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
-	}
-	if a.containsEval[function] { // so far, only its children have set this
-		a.rewriteFunction(correctFunctionNames)
-	}
-	if a.containsEval[function] || function.Fhas_eval_call != 0 {
-		a.containsEval[function], a.containsEval[at[engine.TJSFunctionDef](function.Fparent)] = true, true
 	}
 }
 
@@ -159,38 +128,31 @@ func getArguments(function *engine.TJSFunctionDef) []engine.TJSVarDef {
 	return getSlice[engine.TJSVarDef](function.Fargs, int(function.Farg_count))
 }
 
-// getGlobalVariables returns one element for each var or function declaration if is_global_var is set, as in a non-strict eval.
-// That of a function in a block has scope 0.
+// getGlobalVariables returns one element for each var or function declaration if is_global_var is set.
 func getGlobalVariables(function *engine.TJSFunctionDef) []engine.TJSGlobalVar {
 	return getSlice[engine.TJSGlobalVar](function.Fglobal_vars, int(function.Fglobal_var_count))
-}
-
-// getCallerVariables returns the variables that the root function of a direct eval inherits, the innermost first.
-func getCallerVariables(root *engine.TJSFunctionDef) []engine.TJSClosureVar {
-	return getSlice[engine.TJSClosureVar](root.Fclosure_var, int(root.Fclosure_var_count))
 }
 
 func getScopes(function *engine.TJSFunctionDef) []engine.TJSVarScope {
 	return getSlice[engine.TJSVarScope](function.Fscopes, int(function.Fscope_count))
 }
 
-// isScopeWithin reports whether scope is outerScope or nested in it.
-func isScopeWithin(function *engine.TJSFunctionDef, scope, outerScope int32) bool {
-	for scope >= 0 && scope != outerScope {
-		scope = getScopes(function)[scope].Fparent
-	}
-	return scope >= 0
-}
-
-func isStrict(function *engine.TJSFunctionDef) bool {
-	return function.Fjs_mode&engine.MJS_MODE_STRICT != 0
-}
-
 func (a *assembler) decodeFunction() {
 	a.input, a.hasOpcode = a.input[:0], [256]bool{}
-	for remainder := getBytes(a.function.Fbyte_code.Fbuf, int(a.function.Fbyte_code.Fsize)); len(remainder) > 0; {
-		opcode, size := remainder[0], opcodeTable[remainder[0]].Fsize
-		a.input, a.hasOpcode[opcode], remainder = append(a.input, remainder[:size]), true, remainder[size:]
+	for current := range listInstructions(a.function) {
+		a.input, a.hasOpcode[current.getOpcode()] = append(a.input, current), true
+	}
+}
+
+func listInstructions(function *engine.TJSFunctionDef) iter.Seq[instruction] {
+	return func(yield func(instruction) bool) {
+		for remainder := getBytes(function.Fbyte_code.Fbuf, int(function.Fbyte_code.Fsize)); len(remainder) > 0; {
+			size := opcodeTable[remainder[0]].Fsize
+			if !yield(remainder[:size]) {
+				return
+			}
+			remainder = remainder[size:]
+		}
 	}
 }
 
@@ -210,19 +172,6 @@ func (a *assembler) getLabelSlot(target label) *engine.TLabelSlot {
 }
 
 func (a *assembler) createLabel() label { return label(createLabel(a.vm.tls, getAddress(a.function))) }
-
-// createScope returns the index of a new scope inside parent.
-func (a *assembler) createScope(parent int32) int32 {
-	function, scopes := a.function, getScopes(a.function)
-	if function.Fscope_count == function.Fscope_size {
-		function.Fscope_size *= 2
-		function.Fscopes = a.vm.allocate(int(function.Fscope_size) * int(unsafe.Sizeof(scopes[0])))
-		copy(getScopes(function), scopes)
-	}
-	function.Fscope_count++
-	getScopes(function)[len(scopes)] = engine.TJSVarScope{Fparent: parent, Ffirst: -1}
-	return int32(len(scopes))
-}
 
 // createVariable returns the index of a new local variable that JavaScript cannot name.
 func (a *assembler) createVariable() uint32 { return a.createNamedVariable(engine.EJS_ATOM__ret_) }

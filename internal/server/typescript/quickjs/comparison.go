@@ -1,7 +1,8 @@
 package quickjs
 
 import (
-	"unsafe"
+	"slices"
+	"strings"
 
 	"modernc.org/libc"
 	engine "modernc.org/libquickjs"
@@ -13,11 +14,23 @@ const comparisonKey = engine.EJS_ATOM_Private_brand
 
 // installComparison makes compareValues the call handler of a new class, which needs no stack frame.
 func (vm *VM) installComparison() {
-	class, definition := at[engine.TJSRuntime](vm.runtime).Fclass_count, vm.allocate(int(unsafe.Sizeof(engine.TJSClassDef{})))
-	*at[engine.TJSClassDef](definition) = engine.TJSClassDef{Fclass_name: vm.newCString("Comparison"), Fcall: getFunctionPointer(compareValues)}
-	engine.XJS_NewClass(vm.tls, vm.runtime, engine.TJSClassID(class), definition)
-	function := engine.XJS_NewObjectClass(vm.tls, vm.context, class)
+	function := vm.newHookObject("Comparison", engine.TJSClassDef{Fcall: getFunctionPointer(compareValues)})
 	engine.XJS_DefinePropertyValue(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_BOOLEAN).toEngine(), comparisonKey, function, 0)
+}
+
+// canCreateBigInt reports whether source, parsed as root, has a bigint literal or names a built-in that creates a bigint.
+func canCreateBigInt(source string, root *engine.TJSFunctionDef) bool {
+	return strings.Contains(source, "BigInt") || strings.Contains(source, "BigUint64") || hasBigIntLiteral(root)
+}
+
+func hasBigIntLiteral(function *engine.TJSFunctionDef) bool {
+	for current := range listInstructions(function) {
+		if current.getOpcode() == engine.EOP_push_bigint_i32 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(getSlice[Value](function.Fcpool, int(function.Fcpool_count)), Value.isBigInt) ||
+		slices.ContainsFunc(slices.Collect(listChildren(function)), hasBigIntLiteral)
 }
 
 // correctComparisons replaces <, <=, > and >= with calls of compareValues, because the engine can reverse the order of
@@ -54,7 +67,7 @@ func compareValues(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, _ int32
 	}
 	right := fromEngine(convertToPrimitive(tls, context, arguments[1].toEngine(), engine.MHINT_NUMBER))
 	if right == exceptionMarker {
-		getVM(context).release(left)
+		getVM(context).Release(left)
 		return right.toEngine()
 	}
 	stack := tls.Alloc(2 * valueBytes)

@@ -1,96 +1,70 @@
 package quickjs
 
 import (
+	"slices"
 	"unsafe"
 
 	"modernc.org/libc"
 	engine "modernc.org/libquickjs"
 )
 
-const parserBytes = int(unsafe.Sizeof(engine.TJSParseState{}))
-
-// installCompiler routes modules, eval and the Function constructor through evaluateSource.
-func (vm *VM) installCompiler() {
-	at[engine.TJSContext](vm.context).Feval_internal = getFunctionPointer(evaluateSource)
-	vm.installComparison()
+// Bytecode is a compiled module. It is valid only in the process that compiled it.
+type Bytecode struct {
+	encoded []byte
+	source  *moduleSource
+	// SupportsBigInt is false if the source has no bigint literal and names no built-in that creates a bigint.
+	// Its comparisons are then faster, and must not be given a bigint.
+	SupportsBigInt bool
 }
 
-// setParserSource resets all of parser.
-func (vm *VM) setParserSource(parser *engine.TJSParseState, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr) {
-	initializeParser(vm.tls, vm.context, getAddress(parser), source, sourceBytes, fileName)
-	skipShebang(vm.tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
-	parser.Fallow_html_comments = 1
-}
-
-// startParser initializes parser, and returns the root function of source, which has no body scope yet.
-func (vm *VM) startParser(parser *engine.TJSParseState, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, evalType int32) *engine.TJSFunctionDef {
-	tls, context := vm.tls, vm.context
-	vm.setParserSource(parser, source, sourceBytes, fileName)
-	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, fileName, source, getAddress(&parser.Fget_line_col_cache))
-	root := at[engine.TJSFunctionDef](parser.Fcur_func)
-	root.Feval_type, root.Ffunc_name = evalType, engine.EJS_ATOM__eval_
-	root.Fhas_this_binding, root.Farguments_allowed = 1, 1
-	if evalType == engine.MJS_EVAL_TYPE_MODULE {
-		root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, fileName))
-		declareModuleBody(root)
-		parser.Fis_module, parser.Fallow_html_comments = 1, 0
+// Compile parses an ES module that has no imports. Stack traces show fileName. The module must have passed
+// the bundler, which reports the invalid declarations and the assignments to constants that the engine misses.
+//
+// The engine has no hook between its parser and its code generator, so Compile calls both, and correctProgram in between.
+func (vm *VM) Compile(fileName, source string) (Bytecode, error) {
+	parser, root, err := vm.parseModule(fileName, source)
+	if err != nil {
+		return Bytecode{}, err
 	}
-	return root
-}
-
-// evaluateSource implements JSContext.eval_internal. The engine has no hook between its parser and its code generator,
-// so this function calls both, and correctProgram in between. callerScope is the scope of a direct eval.
-// A module is only compiled, whatever flags says.
-func evaluateSource(
-	tls *libc.TLS, context uintptr, this engine.TJSValue, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, flags, callerScope int32,
-) engine.TJSValue {
-	vm, parserAddress := getVM(context), tls.Alloc(parserBytes)
-	defer tls.Free(parserBytes)
-	parser, evalType := at[engine.TJSParseState](parserAddress), flags&engine.MJS_EVAL_TYPE_MASK
-	vm.setSourceRetention(evalType != engine.MJS_EVAL_TYPE_MODULE && sourceBytes <= maxRetainedSourceBytes)
-	root := vm.startParser(parser, source, sourceBytes, fileName, evalType)
-
-	var callerFrame, callerVariables uintptr
-	if evalType == engine.MJS_EVAL_TYPE_DIRECT {
-		callerFrame = at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame
-		caller := getClosure(fromEngine(at[engine.TJSStackFrame](callerFrame).Fcur_func))
-		callerVariables = caller.variables
-		inheritSyntaxRules(root, at[engine.TJSFunctionBytecode](caller.bytecode))
-		if addClosureVariables(tls, context, getAddress(root), caller.bytecode, callerScope) != 0 {
-			return exceptionMarker.toEngine()
-		}
-	}
-	var insertions []insertion
-	if !isStrict(root) {
-		insertions = vm.findInsertions(getBytes(source, int(sourceBytes)), fileName)
-	}
-	var correctedSource uintptr
-	if insertions != nil {
-		text := applyInsertions(getBytes(source, int(sourceBytes)), insertions)
-		correctedSource = vm.newFreeableCString(string(text))
-		vm.setParserSource(parser, correctedSource, engine.Tsize_t(len(text)), fileName)
-		parser.Fcur_func = getAddress(root)
-	}
-	root.Fbody_scope = pushScope(tls, parserAddress)
-	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(parser, root) {
-		freeToken(tls, parserAddress, getAddress(&parser.Ftoken))
-		freeFunctionDefinition(tls, context, getAddress(root))
-		engine.Xjs_free(tls, context, correctedSource)
-		return exceptionMarker.toEngine()
-	}
-
-	if insertions != nil {
-		removeInsertions(root, insertions)
+	supportsBigInt := canCreateBigInt(source, root)
+	if !vm.correctProgram(parser, root, supportsBigInt) {
+		return Bytecode{}, vm.takeException()
 	}
 	module, hasAwait := root.Fmodule, root.Fhas_await
-	function := generateCode(tls, context, getAddress(root)) // it frees root
-	engine.Xjs_free(tls, context, correctedSource)
-	switch {
-	case fromEngine(function) == exceptionMarker:
-		return function
-	case module == 0:
-		return evaluateFunction(tls, context, function, this, callerVariables, callerFrame)
+	body, err := vm.check(generateCode(vm.tls, vm.context, getAddress(root))) // it frees root
+	if err != nil {
+		return Bytecode{}, err
 	}
-	setModuleBody(at[engine.TJSModuleDef](module), function, hasAwait)
-	return newReference(engine.EJS_TAG_MODULE, module).retain().toEngine()
+	setModuleBody(at[engine.TJSModuleDef](module), body.toEngine(), hasAwait)
+	size := vm.allocate(8)
+	address := engine.XJS_WriteObject(vm.tls, vm.context, size, newReference(engine.EJS_TAG_MODULE, module).toEngine(), engine.MJS_WRITE_OBJ_BYTECODE)
+	if address == 0 {
+		return Bytecode{}, vm.takeException()
+	}
+	encoded := slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size))))
+	return Bytecode{encoded, &moduleSource{fileName: fileName, text: source}, supportsBigInt}, nil
+}
+
+// parseModule returns the parser at the end of source, and the function that holds the top-level code.
+func (vm *VM) parseModule(fileName, source string) (*engine.TJSParseState, *engine.TJSFunctionDef, error) {
+	tls, context, name, text := vm.tls, vm.context, vm.newCString(fileName), vm.newCString(source)
+	parser := at[engine.TJSParseState](vm.allocate(int(unsafe.Sizeof(engine.TJSParseState{}))))
+	initializeParser(tls, context, getAddress(parser), text, engine.Tsize_t(len(source)), name)
+	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
+	parser.Fis_module = 1
+	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, name, text, getAddress(&parser.Fget_line_col_cache))
+	root := at[engine.TJSFunctionDef](parser.Fcur_func)
+	root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, name))
+	declareModuleBody(root)
+	root.Fbody_scope = pushScope(tls, getAddress(parser))
+	if parseProgram(tls, getAddress(parser)) != 0 {
+		return nil, nil, vm.takeException()
+	}
+	return parser, root, nil
+}
+
+// refuseSource implements JSContext.eval_internal, which eval and every Function constructor call. Libraries
+// that can do without generated code test for this error, which browsers throw under a content security policy.
+func refuseSource(_ *libc.TLS, context uintptr, _ engine.TJSValue, _ uintptr, _ engine.Tsize_t, _ uintptr, _, _ int32) engine.TJSValue {
+	return getVM(context).throwError(engine.EJS_EVAL_ERROR, "code generation from strings is not supported: eval and the Function constructors are disabled")
 }

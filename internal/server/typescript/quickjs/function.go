@@ -2,7 +2,6 @@ package quickjs
 
 import (
 	"errors"
-	"slices"
 
 	"modernc.org/libc"
 	engine "modernc.org/libquickjs"
@@ -43,32 +42,20 @@ func callHostFunction(tls *libc.TLS, context uintptr, _ engine.TJSValue, _ int32
 // Retain keeps an argument of a HostFunction, or a value inside one, valid until the next Run.
 func (v Value) Retain() Value { return v.retain() }
 
+// Disown gives up the reference of Go to a new value, so that its memory is reused once JavaScript drops it.
+// A HostFunction must return the result at once.
+func (v Value) Disown() Value {
+	if v.tag < 0 {
+		*getReferenceCount(v.getAddress())--
+	}
+	return v
+}
+
 // Call calls function with this set to undefined.
 func (vm *VM) Call(function Value, arguments ...Value) (Value, error) {
 	address := vm.pushValues(arguments)
 	defer vm.popValues(arguments)
 	return vm.check(engine.XJS_Call(vm.tls, vm.context, function.toEngine(), Undefined.toEngine(), int32(len(arguments)), address))
-}
-
-// Bytecode is a compiled module. It is valid only in the process that compiled it.
-type Bytecode struct {
-	encoded []byte
-	source  *moduleSource
-}
-
-// Compile parses an ES module that has no imports. Stack traces show fileName.
-func (vm *VM) Compile(fileName, source string) (Bytecode, error) {
-	module, err := vm.check(engine.XJS_Eval(vm.tls, vm.context, vm.newCString(source), engine.Tsize_t(len(source)),
-		vm.newCString(fileName), engine.MJS_EVAL_TYPE_MODULE|engine.MJS_EVAL_FLAG_COMPILE_ONLY))
-	if err != nil {
-		return Bytecode{}, err
-	}
-	size := vm.allocate(8)
-	address := engine.XJS_WriteObject(vm.tls, vm.context, size, module.toEngine(), engine.MJS_WRITE_OBJ_BYTECODE)
-	if address == 0 {
-		return Bytecode{}, vm.takeException()
-	}
-	return Bytecode{slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), &moduleSource{fileName: fileName, text: source}}, nil
 }
 
 // OmitDebugInformation makes later calls of Compile leave out positions and the names of variables, which
@@ -79,6 +66,20 @@ func (vm *VM) OmitDebugInformation() {
 
 // Evaluate runs a module to completion and returns its namespace object. The modules of a VM must have distinct file names.
 func (vm *VM) Evaluate(compiled Bytecode) (Value, error) {
+	return vm.evaluateModule(compiled, func(completion Value) (Value, error) {
+		if err := vm.RunJobs(); err != nil {
+			return Undefined, err
+		}
+		return vm.GetResult(completion)
+	})
+}
+
+// EvaluateSynchronously is Evaluate for a module without top-level await. It runs no jobs, so a HostFunction may call it.
+func (vm *VM) EvaluateSynchronously(compiled Bytecode) (Value, error) {
+	return vm.evaluateModule(compiled, getOutcome)
+}
+
+func (vm *VM) evaluateModule(compiled Bytecode, await func(completion Value) (Value, error)) (Value, error) {
 	bytecode := compiled.encoded
 	vm.moduleSources[vm.NewAtom(compiled.source.fileName)] = compiled.source
 	// The copy is on the engine's stack, so that it is not part of a snapshot.
@@ -94,10 +95,7 @@ func (vm *VM) Evaluate(compiled Bytecode) (Value, error) {
 	}
 	completion, err := vm.check(engine.XJS_EvalFunction(vm.tls, vm.context, module.retain().toEngine()))
 	if err == nil {
-		err = vm.RunJobs()
-	}
-	if err == nil {
-		_, err = vm.GetResult(completion)
+		_, err = await(completion)
 	}
 	if err != nil {
 		return Undefined, err

@@ -21,7 +21,9 @@ func (vm *VM) ParseJSON(text string) (Value, error) {
 		return parsed, nil
 	}
 	source := vm.newCString(text)
-	return vm.check(engine.XJS_ParseJSON(vm.tls, vm.context, source, engine.Tsize_t(len(text)), source+uintptr(len(text))))
+	result := engine.XJS_ParseJSON(vm.tls, vm.context, source, engine.Tsize_t(len(text)), source+uintptr(len(text)))
+	vm.deallocate(source)
+	return vm.check(result)
 }
 
 // parseStrings handles the commonest documents, a claim and a list of ids: a string or a non-empty

@@ -18,8 +18,7 @@ type serializer struct {
 }
 
 func newSerializer(t testing.TB) serializer {
-	vm, evaluate := loadFunction(t, testLimits, `export default (source) => {
-		const value = eval("(" + source + ")");
+	vm, evaluate := loadFunction(t, testLimits, `export default (value) => {
 		return [value, () => JSON.stringify(value) ?? "null"];
 	}`)
 	t.Cleanup(vm.Close)
@@ -29,7 +28,7 @@ func newSerializer(t testing.TB) serializer {
 // compare requires that AppendPlainJSON either declines or agrees with JSON.stringify.
 func (s serializer) compare(t require.TestingT, source string) (isPlain bool) {
 	require.NoError(t, s.vm.Run(func() error {
-		pair, err := s.vm.Call(s.evaluate, s.vm.NewString(source))
+		pair, err := s.vm.Call(s.evaluate, compileInRun(t, s.vm, "export default ("+source+")"))
 		require.NoError(t, err, source)
 		elements, _ := pair.GetElements()
 		var actual []byte
@@ -123,7 +122,7 @@ func TestNamesDoNotSurviveASerialization(t *testing.T) {
 func TestSerializationStopsAtTheLimit(t *testing.T) {
 	s := newSerializer(t)
 	require.NoError(t, s.vm.Run(func() error {
-		pair, err := s.vm.Call(s.evaluate, s.vm.NewString(`Array(60).fill().reduce((shared) => [shared, shared], 0)`))
+		pair, err := s.vm.Call(s.evaluate, compileInRun(t, s.vm, `export default Array(60).fill().reduce((shared) => [shared, shared], 0)`))
 		require.NoError(t, err)
 		elements, _ := pair.GetElements()
 		text, isPlain := s.vm.AppendPlainJSON(nil, elements[0], 1000)

@@ -20,12 +20,6 @@ const (
 	atomIntegerBit     = 1 << 31
 	propertyFlagsShift = 26     // in JSShapeProperty.F__ccgo0
 	objectFastArrayBit = 1 << 4 // in JSObject.F__ccgo16
-
-	variableConstantBit = 1 << 0 // in JSVarDef.F__ccgo12
-	variableLexicalBit  = 1 << 1
-	variableKindShift   = 4
-	closureLexicalBit   = 1 << 3 // in JSClosureVar.F__ccgo0
-	closureConstantBit  = 1 << 4
 )
 
 // fastArray is the member of JSObject.Fu that a dense array uses.
@@ -37,6 +31,9 @@ type fastArray struct {
 
 //go:linkname settlePromise modernc.org/libquickjs._fulfill_or_reject_promise
 func settlePromise(tls *libc.TLS, context uintptr, promise, result engine.TJSValue, isRejected int32)
+
+//go:linkname throwFormattedError modernc.org/libquickjs._JS_ThrowError
+func throwFormattedError(tls *libc.TLS, context uintptr, class engine.TJSErrorEnum, format, arguments uintptr) engine.TJSValue
 
 //go:linkname createArray modernc.org/libquickjs._js_create_array
 func createArray(tls *libc.TLS, context uintptr, length int32, values uintptr) engine.TJSValue
@@ -122,26 +119,17 @@ func createFunctionDefinition(tls *libc.TLS, context, parent uintptr, isEval, is
 //go:linkname freeFunctionDefinition modernc.org/libquickjs._js_free_function_def
 func freeFunctionDefinition(tls *libc.TLS, context, definition uintptr)
 
-//go:linkname addClosureVariables modernc.org/libquickjs._add_closure_variables
-func addClosureVariables(tls *libc.TLS, context, definition, callerBytecode uintptr, callerScope int32) int32
-
 //go:linkname addVariable modernc.org/libquickjs._add_var
 func addVariable(tls *libc.TLS, context, definition uintptr, name engine.TJSAtom) int32
 
 //go:linkname findVariable modernc.org/libquickjs._find_var
 func findVariable(tls *libc.TLS, context, definition uintptr, name engine.TJSAtom) int32
 
-//go:linkname captureVariable modernc.org/libquickjs._capture_var
-func captureVariable(tls *libc.TLS, definition, variable uintptr)
-
 //go:linkname createLabel modernc.org/libquickjs._new_label_fd
 func createLabel(tls *libc.TLS, definition uintptr) int32
 
 //go:linkname generateCode modernc.org/libquickjs._js_create_function
 func generateCode(tls *libc.TLS, context, definition uintptr) engine.TJSValue
-
-//go:linkname evaluateFunction modernc.org/libquickjs._JS_EvalFunctionInternal
-func evaluateFunction(tls *libc.TLS, context uintptr, function, this engine.TJSValue, callerVariables, callerFrame uintptr) engine.TJSValue
 
 //go:linkname convertToPrimitive modernc.org/libquickjs._JS_ToPrimitive
 func convertToPrimitive(tls *libc.TLS, context uintptr, value engine.TJSValue, hint int32) engine.TJSValue
@@ -164,13 +152,6 @@ var opcodeTable [263]engine.TJSOpCode
 // exceptionMarker is the result of an engine function that has thrown.
 var exceptionMarker = Value{tag: engine.EJS_TAG_EXCEPTION}
 
-// closure is the member of JSObject.Fu that a function with bytecode uses.
-type closure struct{ bytecode, variables uintptr }
-
-func getClosure(function Value) closure {
-	return *at[closure](getAddress(&at[engine.TJSObject](function.getAddress()).Fu))
-}
-
 // nativeFunction is the start of the member of JSObject.Fu that a built-in function uses.
 type nativeFunction struct{ _, implementation uintptr }
 
@@ -180,6 +161,8 @@ func getNativeFunction(function Value) *nativeFunction {
 
 // declareModuleBody marks the root function of a module, which is strict and may await.
 func declareModuleBody(root *engine.TJSFunctionDef) {
+	root.Feval_type, root.Ffunc_name = engine.MJS_EVAL_TYPE_MODULE, engine.EJS_ATOM__eval_
+	root.Fhas_this_binding, root.Farguments_allowed = 1, 1
 	root.Fjs_mode, root.Fin_function_body = engine.MJS_MODE_STRICT, 1
 	root.F__ccgo128 |= engine.EJS_FUNC_ASYNC // func_kind
 }
@@ -189,30 +172,12 @@ func setModuleBody(module *engine.TJSModuleDef, body engine.TJSValue, hasAwait i
 	module.F__ccgo144 |= uint32(hasAwait) // has_tla
 }
 
-// inheritSyntaxRules gives the root function of a direct eval the mode of caller, and its this, new.target, super and arguments.
-func inheritSyntaxRules(root *engine.TJSFunctionDef, caller *engine.TJSFunctionBytecode) {
-	root.Fjs_mode, root.Fhas_this_binding = caller.Fjs_mode, 0
-	root.Fnew_target_allowed, root.Fsuper_call_allowed = int32(caller.F__ccgo17>>6&1), int32(caller.F__ccgo17>>7)
-	root.Fsuper_allowed, root.Farguments_allowed = int32(caller.F__ccgo18&1), int32(caller.F__ccgo18>>1&1)
-}
-
 // copySyntaxRules makes the parser accept in target what it accepts in the body of source.
 func copySyntaxRules(target, source *engine.TJSFunctionDef) {
 	target.Fjs_mode, target.F__ccgo128, target.Fin_function_body = source.Fjs_mode, source.F__ccgo128, 1 // func_kind and func_type
 	target.Fnew_target_allowed, target.Fsuper_call_allowed = source.Fnew_target_allowed, source.Fsuper_call_allowed
 	target.Fsuper_allowed, target.Farguments_allowed = source.Fsuper_allowed, source.Farguments_allowed
 	target.Fhas_arguments_binding = source.Fhas_arguments_binding
-}
-
-func getFunctionType(function *engine.TJSFunctionDef) uint8 { return uint8(function.F__ccgo128 >> 8) }
-
-// isBlockFunction reports whether function is a declaration in a block or after a label, and neither async nor a generator.
-func isBlockFunction(function *engine.TJSFunctionDef) bool {
-	return function.F__ccgo128 == engine.EJS_PARSE_FUNC_VAR<<8|engine.EJS_FUNC_NORMAL // func_type and func_kind
-}
-
-func isBlockFunctionVariable(variable engine.TJSVarDef) bool {
-	return variable.F__ccgo12>>variableKindShift == engine.EJS_VAR_FUNCTION_DECL
 }
 
 // getAddress is the inverse of at.

@@ -2,6 +2,7 @@ package quickjs
 
 import (
 	"iter"
+	"slices"
 
 	engine "modernc.org/libquickjs"
 )
@@ -41,6 +42,25 @@ func (vm *VM) NewArray(elements []Value) Value {
 	address := vm.pushValues(elements)
 	defer vm.popValues(elements)
 	return fromEngine(createArray(vm.tls, vm.context, int32(len(elements)), address))
+}
+
+// NewArrayBuffer returns an ArrayBuffer with a copy of content.
+func (vm *VM) NewArrayBuffer(content string) (Value, error) {
+	source := vm.newCString(content)
+	result := engine.XJS_NewArrayBufferCopy(vm.tls, vm.context, source, engine.Tsize_t(len(content)))
+	vm.deallocate(source)
+	return vm.check(result)
+}
+
+// CopyArrayBuffer returns the content of v, or an *Exception if v is not an ArrayBuffer.
+func (vm *VM) CopyArrayBuffer(v Value) ([]byte, error) {
+	size := vm.tls.Alloc(8)
+	defer vm.tls.Free(8)
+	address := engine.XJS_GetArrayBuffer(vm.tls, vm.context, size, v.toEngine())
+	if address == 0 {
+		return nil, vm.takeException()
+	}
+	return slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), nil
 }
 
 // pushValues copies values to the engine's stack, until popValues. That must be deferred, because a

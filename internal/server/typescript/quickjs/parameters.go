@@ -1,7 +1,6 @@
 package quickjs
 
 import (
-	"encoding/binary"
 	"slices"
 
 	engine "modernc.org/libquickjs"
@@ -15,11 +14,10 @@ const parameterScope = 1
 // correctParameters corrects a function whose parameters are not all plain names.
 func (a *assembler) correctParameters() {
 	function := a.function
-	parameterCode, hasEval := a.input[:a.findBodyStart()], function.Fhas_eval_call != 0
+	parameterCode := a.input[:a.findBodyStart()]
 	hasDefaults := function.Fhas_parameter_expressions != 0
 	hasScopedExpression := hasParameterClosure(function) || !hasDefaults && slices.ContainsFunc(parameterCode, isVariableRead)
-	// Without default values, a var that a non-strict eval declares is the parameter of that name.
-	if hasScopedExpression || (hasEval || a.isOwnNameRedeclared()) && (hasDefaults || !hasEval || isStrict(function)) {
+	if hasScopedExpression || a.isOwnNameRedeclared() {
 		a.rewriteFunction(separateBodyScope)
 	} else if hasDefaults {
 		a.rewriteFunction(copyParametersLast)
@@ -84,56 +82,14 @@ func separateBodyScope(output *assembler, code []instruction) {
 			output.copyInstruction(current)
 		}
 	}
-	isAssignedInBlock := map[engine.TJSAtom]bool{} // by correctBlockFunctions
-	for _, current := range code[bodyStart+1:] {
-		if current.getOpcode() != engine.EOP_scope_put_var {
-			continue
-		}
-		if name, scope := current.getVariable(); scope == 0 {
-			isAssignedInBlock[name] = true
-			binary.NativeEndian.PutUint16(current[5:], uint16(function.Fbody_scope))
-		}
-	}
 	for _, declared := range output.parseDeclarations() {
-		if !declared.isImplicit || isAssignedInBlock[declared.name] {
-			output.declareInBody(declared, outerScope)
-		}
-	}
-	if hasDefaults && function.Fhas_eval_call != 0 && !isStrict(function) {
-		output.addEvalScope()
+		output.declareInBody(declared, outerScope)
 	}
 	if isGenerator {
 		output.emit(engine.EOP_initial_yield)
 	}
 	for _, current := range code[bodyStart+1:] {
 		output.copyInstruction(current)
-	}
-}
-
-// addEvalScope inserts a scope between the body and the parameters, for the variables that a non-strict eval declares in the body.
-// The engine's own object for such variables is outside all scopes, and remains for an eval in a default value.
-func (a *assembler) addEvalScope() {
-	function, scope := a.function, a.createScope(parameterScope)
-	getScopes(function)[function.Fbody_scope].Fparent = scope
-
-	// eval declares in the innermost object named _var_. Other code searches an object in a scope only if it is named _with_.
-	a.emit(engine.EOP_special_object, engine.EOP_SPECIAL_OBJECT_VAR_OBJECT)
-	for _, name := range []engine.TJSAtom{engine.EJS_ATOM__with_, engine.EJS_ATOM__var_} {
-		if slot := a.createNamedVariable(name); !a.hasFailed {
-			a.getDefinition(slot).Fscope_level = scope
-			a.emitWithOperand(engine.EOP_set_loc, slot)
-		}
-	}
-	a.emit(engine.EOP_drop)
-
-	// An eval in a default value must not redeclare arguments. The engine adds this variable only if has_parameter_expressions is set.
-	if function.Fhas_arguments_binding != 0 && !slices.ContainsFunc(getVariables(function), func(variable engine.TJSVarDef) bool {
-		return variable.Fvar_name == engine.EJS_ATOM_arguments && variable.Fscope_level == parameterScope
-	}) {
-		if slot := a.createNamedVariable(engine.EJS_ATOM_arguments); !a.hasFailed {
-			function.Farguments_arg_idx, a.getDefinition(slot).Fscope_level = int32(slot), parameterScope
-			a.getDefinition(slot).F__ccgo12 |= variableLexicalBit
-		}
 	}
 }
 
@@ -166,7 +122,6 @@ func (a *assembler) declareInBody(declared declaration, outerScope uint16) {
 type declaration struct {
 	name        engine.TJSAtom
 	isInPattern bool // of a parameter
-	isImplicit  bool // only functions in blocks declare it
 }
 
 // parsedBody holds the source offsets of a function that parseDeclarations has parsed, and of the statements in its body.
@@ -243,24 +198,19 @@ func (a *assembler) parseDeclarations() (declarations []declaration) {
 	if skipToken(engine.ETOK_ARROW); !skipToken('{') {
 		return nil
 	}
-	// The parser now lists every declaration, also that of a function in a block that is named arguments.
-	scratch.Fis_global_var, scratch.Fhas_arguments_binding = 1, 0
-	indexOfName, startOffset := map[engine.TJSAtom]int{}, parser.Ftoken.Fptr-parser.Fbuf_start
+	scratch.Fis_global_var = 1 // the parser now lists every declaration
+	isDeclared, startOffset := map[engine.TJSAtom]bool{}, parser.Ftoken.Fptr-parser.Fbuf_start
 	for scratch.Fbody_scope = pushScope(tls, address); isBefore('}'); {
 		check(parseSourceElement(tls, address))
 	}
-	if a.rejectHiddenVariables(scratch); a.hasFailed {
+	if a.hasFailed {
 		return nil
 	}
 	a.parsedBodies = append(a.parsedBodies, parsedBody{uintptr(a.function.Fsource_pos), startOffset, parser.Ftoken.Fptr - parser.Fbuf_start})
 	for _, variable := range getGlobalVariables(scratch) {
-		name := variable.Fvar_name
-		if _, exists := indexOfName[name]; !exists {
-			indexOfName[name] = len(declarations)
-			declarations = append(declarations, declaration{name: name, isInPattern: isInPattern[name], isImplicit: true})
-		}
-		if variable.Fscope_level != 0 {
-			declarations[indexOfName[name]].isImplicit = false
+		if name := variable.Fvar_name; !isDeclared[name] {
+			isDeclared[name] = true
+			declarations = append(declarations, declaration{name: name, isInPattern: isInPattern[name]})
 		}
 	}
 	return declarations

@@ -9,13 +9,6 @@ import engine "modernc.org/libquickjs"
 // This adds it on entry to a scope, before the slots are reused, and at the target of continue. It generates no code
 // for a variable that no closure captures.
 func correctScopes(output *assembler, code []instruction) {
-	if function := output.function; function.Fhas_eval_call != 0 {
-		// The engine marks these only when it reaches the eval, after the entry to their scope.
-		variables := getVariables(function)
-		for index := range variables {
-			captureVariable(output.vm.tls, getAddress(function), getAddress(&variables[index]))
-		}
-	}
 	scopeOfLabel := findContinueLabels(code)
 	isHandler := map[label]bool{}
 	for index, current := range code {

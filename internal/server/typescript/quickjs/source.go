@@ -14,9 +14,6 @@ import (
 // For Function.prototype.toString, the engine copies the text of each function, including the functions nested in it, into the heap.
 // That is too large for a module, so its functions have only their positions, and moduleSource has their texts.
 
-// maxRetainedSourceBytes is the size of the largest source of eval or the Function constructor whose functions keep their texts.
-const maxRetainedSourceBytes = 256 << 10
-
 // sourcePosition is the start of a function. Both numbers start at 0.
 type sourcePosition struct{ line, column int32 }
 
@@ -24,18 +21,10 @@ type sourcePosition struct{ line, column int32 }
 type moduleSource struct {
 	fileName, text string
 
-	mutex         sync.Mutex // guards functionTexts until isParsed is set
+	mutex         sync.Mutex // guards functionTexts and parseError until isParsed is set
 	isParsed      atomic.Bool
 	functionTexts map[sourcePosition]string // substrings of text
-}
-
-// setSourceRetention sets whether the parser copies the text of each function.
-func (vm *VM) setSourceRetention(isRetained bool) {
-	flags := engine.XJS_GetStripInfo(vm.tls, vm.runtime) | engine.MJS_STRIP_SOURCE
-	if isRetained {
-		flags &^= engine.MJS_STRIP_SOURCE
-	}
-	engine.XJS_SetStripInfo(vm.tls, vm.runtime, flags)
+	parseError    error
 }
 
 // installFunctionToString routes Function.prototype.toString through convertFunctionToString.
@@ -50,10 +39,7 @@ func convertFunctionToString(tls *libc.TLS, context uintptr, this engine.TJSValu
 	if text == "" {
 		return convertFunctionToStringInEngine(tls, context, this, argumentCount, arguments)
 	}
-	buffer := vm.newFreeableCString(text) // the memory of NewString is not reused within a run
-	result := engine.XJS_NewStringLen(tls, context, buffer, engine.Tsize_t(len(text)))
-	engine.Xjs_free(tls, context, buffer)
-	return result
+	return vm.NewString(text).toEngine()
 }
 
 // findFunctionText returns "" unless function belongs to a module with debug information.
@@ -80,7 +66,7 @@ func (vm *VM) findFunctionText(function Value) string {
 }
 
 // getFunctionTexts parses the module on first use, which does not count as run time of caller.
-// The result is empty if the copies of the texts exceed Limits.MemoryBytes. Any error is transient.
+// It returns ErrOutOfMemory if the copies of the texts exceed Limits.MemoryBytes. Any other error is transient.
 func (s *moduleSource) getFunctionTexts(caller *VM) (map[sourcePosition]string, error) {
 	if !s.isParsed.Load() {
 		caller.BeginWait()
@@ -89,13 +75,14 @@ func (s *moduleSource) getFunctionTexts(caller *VM) (map[sourcePosition]string, 
 		defer s.mutex.Unlock()
 		if !s.isParsed.Load() {
 			s.functionTexts = map[sourcePosition]string{}
-			if err := s.collectFunctionTexts(caller.limits); err != nil && !errors.Is(err, ErrOutOfMemory) {
-				return nil, err
+			s.parseError = s.collectFunctionTexts(caller.limits)
+			if s.parseError != nil && !errors.Is(s.parseError, ErrOutOfMemory) {
+				return nil, s.parseError
 			}
 			s.isParsed.Store(true)
 		}
 	}
-	return s.functionTexts, nil
+	return s.functionTexts, s.parseError
 }
 
 // collectFunctionTexts parses the module in a temporary VM, and adds its functions to functionTexts.
@@ -106,11 +93,10 @@ func (s *moduleSource) collectFunctionTexts(limits Limits) error {
 	}
 	defer vm.Close()
 	return vm.Run(func() error {
-		vm.setSourceRetention(true)
-		parser, column := at[engine.TJSParseState](vm.allocate(parserBytes)), vm.allocate(4)
-		root := vm.startParser(parser, vm.newCString(s.text), engine.Tsize_t(len(s.text)), vm.newCString(s.fileName), engine.MJS_EVAL_TYPE_MODULE)
-		root.Fbody_scope = pushScope(vm.tls, getAddress(parser))
-		if parseProgram(vm.tls, getAddress(parser)) != 0 {
+		engine.XJS_SetStripInfo(vm.tls, vm.runtime, 0)
+		column := vm.allocate(4)
+		parser, root, err := vm.parseModule(s.fileName, s.text)
+		if err != nil {
 			return errors.New("a compiled module failed to parse again")
 		}
 		for function := range listDescendants(root) {

@@ -36,7 +36,6 @@ func TestFunctionToStringReturnsTheSource(t *testing.T) {
 	} {
 		expression := `("é😀", ` + fmt.Sprintf(test.format, test.text) + `)`
 		require.Equal(t, test.text, evaluateModule(t, testLimits, "\nexport default () => String("+expression+")"))
-		require.Equal(t, test.text, evaluateModule(t, testLimits, fmt.Sprintf("export default () => String((0, eval)(%q))", expression)))
 	}
 	for _, expression := range []string{`Math.max`, `(() => 1).bind()`, `new Proxy(() => 1, {})`} {
 		require.Contains(t, evaluateModule(t, testLimits, "export default () => String("+expression+")"), "[native code]")
@@ -48,11 +47,14 @@ func formatNestedFunctions(depth, commentBytes int) string {
 	return strings.Repeat("() => ", depth) + "/*" + strings.Repeat(" ", commentBytes) + "*/ 1"
 }
 
-func TestFunctionTextsAboveTheMemoryLimitDoNotFailARun(t *testing.T) {
-	limits, expression := testLimits, formatNestedFunctions(20, maxRetainedSourceBytes)
+func TestFunctionTextsAboveTheMemoryLimitFailEveryRunThatNeedsOne(t *testing.T) {
+	limits := testLimits
 	limits.MemoryBytes = 4 << 20
-	for _, format := range []string{`%s`, `eval(%q)`} {
-		require.Equal(t, "string", evaluateModule(t, limits, "const text = ("+fmt.Sprintf(format, expression)+").toString(); export default () => typeof text"))
+	vm, function := loadFunction(t, limits, "export default () => String("+formatNestedFunctions(20, 256<<10)+")")
+	defer vm.Close()
+	for range 2 {
+		_, err := callToString(vm, function, nil)
+		require.ErrorIs(t, err, ErrOutOfMemory)
 	}
 }
 

@@ -59,8 +59,8 @@ func (v Value) retain() Value {
 	return v
 }
 
-// release drops a reference.
-func (vm *VM) release(v Value) {
+// Release drops a reference.
+func (vm *VM) Release(v Value) {
 	if v.tag < 0 {
 		count := getReferenceCount(v.getAddress())
 		if *count--; *count == 0 {
@@ -136,10 +136,13 @@ func (v Value) GetNumber() float64 {
 
 // NewString returns a string with the UTF-8 text.
 func (vm *VM) NewString(text string) Value {
-	if !isASCII(text) {
-		return fromEngine(engine.XJS_NewStringLen(vm.tls, vm.context, vm.newCString(text), engine.Tsize_t(len(text))))
+	if isASCII(text) {
+		return vm.NewASCIIString(text)
 	}
-	return vm.NewASCIIString(text)
+	source := vm.newCString(text)
+	result := engine.XJS_NewStringLen(vm.tls, vm.context, source, engine.Tsize_t(len(text)))
+	vm.deallocate(source)
+	return fromEngine(result)
 }
 
 // NewASCIIString is NewString for a text that is known to be ASCII.
@@ -181,13 +184,17 @@ func (vm *VM) viewString(v Value) (text string, isWellFormed bool) {
 
 // flattenString returns the address of a flat string with the content of v.
 func (vm *VM) flattenString(v Value) uintptr {
-	if v.tag == engine.EJS_TAG_STRING_ROPE {
-		v = fromEngine(engine.XJS_ToString(vm.tls, vm.context, v.toEngine()))
+	if v.tag != engine.EJS_TAG_STRING_ROPE {
+		return v.getAddress()
 	}
-	if v.tag != engine.EJS_TAG_STRING {
+	flat := fromEngine(engine.XJS_ToString(vm.tls, vm.context, v.toEngine()))
+	if flat.tag != engine.EJS_TAG_STRING {
 		panic(abort{ErrOutOfMemory}) // flattening fails only for a string above the engine's maximum
 	}
-	return v.getAddress()
+	if *getReferenceCount(flat.getAddress()) > 1 {
+		vm.Release(flat) // the rope now holds it
+	}
+	return flat.getAddress()
 }
 
 func decodeCodeUnits(narrow []byte, wide []uint16) (text string, isWellFormed bool) {

@@ -1,8 +1,8 @@
-// Package quickjs runs JavaScript on the QuickJS engine, and holds all of readset's unsafe code.
+// Package quickjs runs JavaScript on the QuickJS engine, and holds all the unsafe code that this needs.
 //
 // A VM keeps its whole heap in one arena. Snapshot saves the arena and every later Run starts from
 // that copy, so no state survives a run and nothing has to be freed: the Values that Go obtains
-// stay valid until the next Run, and Go never releases them.
+// stay valid until the next Run. Go releases only those that a long run would accumulate.
 //
 // Except for New, Run, Close, IsReusable and GetResidentBytes, the methods of VM and Value may be called only by the
 // goroutine that is inside Run. Any of them may unwind to Run when a limit is reached, so Go code
@@ -60,7 +60,9 @@ type VM struct {
 	// touchedBytes is the longest prefix of the arena that an earlier run has used.
 	touchedBytes int
 
-	promiseShape uintptr
+	promiseShape           uintptr
+	hookClassCount         engine.TJSClassID
+	checkUndefinedVariable func(name string) error
 	asyncState
 	moduleSources map[Atom]*moduleSource // by file name
 	hostFunctions []hostFunction
@@ -123,7 +125,9 @@ func New(limits Limits) (*VM, error) {
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
-		vm.installCompiler()
+		at[engine.TJSContext](vm.context).Feval_internal = getFunctionPointer(refuseSource)
+		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
+		vm.installComparison()
 		vm.installFunctionToString()
 		vm.installContinuations()
 		vm.installGeneratorMethods()

@@ -35,6 +35,17 @@ func loadFunction(t require.TestingT, limits Limits, source string) (*VM, Value)
 	return vm, function
 }
 
+// compileInRun returns the default export of a module that lasts until the end of the current run.
+func compileInRun(t require.TestingT, vm *VM, source string) Value {
+	bytecode, err := vm.Compile("generated.js", source)
+	require.NoError(t, err, source)
+	module, err := vm.EvaluateSynchronously(bytecode)
+	require.NoError(t, err, source)
+	exported, err := vm.GetProperty(module, vm.NewAtom("default"))
+	require.NoError(t, err)
+	return exported
+}
+
 // callToString runs function and returns its awaited result, which must be a string.
 func callToString(vm *VM, function Value, getArguments func() []Value) (text string, err error) {
 	err = vm.Run(func() error {
@@ -202,7 +213,6 @@ func TestDeepRecursionThrows(t *testing.T) {
 		`const dive = () => dive() + 1; dive()`,
 		`JSON.parse("[".repeat(1e6))`,
 		`let nested = []; for (let depth = 0; depth < 1e4; depth++) nested = [nested]; JSON.stringify(nested)`,
-		`eval("(".repeat(1e6))`,
 	} {
 		vm, function := loadFunction(t, testLimits, `export default () => { try { `+statement+` } catch (error) { return error.message } }`)
 		message, err := callToString(vm, function, nil)
@@ -284,7 +294,7 @@ func TestSizeClassesCoverEverySize(t *testing.T) {
 		class, capacity := findSizeClass(size)
 		require.Less(t, class, sizeClassCount)
 		require.GreaterOrEqual(t, capacity, size)
-		require.LessOrEqual(t, capacity, max(minBlockBytes, size+size/4))
+		require.LessOrEqual(t, capacity, size+max(8, size/4))
 		if known, exists := capacityOfClass[class]; exists {
 			require.Equal(t, known, capacity)
 		}

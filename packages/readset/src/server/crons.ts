@@ -1,4 +1,5 @@
 import type { ScheduledFunction } from "./context.js";
+import { refuseExtraArguments, refuseOptions } from "./options.js";
 
 /** A duration, as the sum of its parts. */
 export interface Interval {
@@ -51,7 +52,8 @@ function sumMilliseconds(name: string, interval: Interval): number {
 }
 
 /** Returns an empty list of recurring jobs. Add to it in top-level code, and export it. */
-export function cronJobs(): Crons {
+export function cronJobs(...extra: []): Crons {
+  refuseExtraArguments("cronJobs", extra);
   const jobs: RecurringJob[] = [];
   function describeCall(name: string, mutation: ScheduledFunction<any>, args: object = {}) {
     const functionName = typeof mutation === "string" ? mutation : mutation?.functionName;
@@ -60,14 +62,18 @@ export function cronJobs(): Crons {
   }
   const crons: CronsDefinition = {
     readsetRecurringJobs: jobs,
-    interval(name, interval, mutation, args) {
+    interval(name, interval, mutation, args, ...extra: []) {
+      refuseExtraArguments("interval", extra);
       jobs.push({ ...describeCall(name, mutation, args), intervalMilliseconds: sumMilliseconds(name, interval) });
     },
-    cron(name, schedule, mutation, args) {
-      const { cron, timeZone } = typeof schedule === "string" ? { cron: schedule, timeZone: "UTC" } : schedule;
+    cron(name, schedule, mutation, args, ...extra: []) {
+      refuseExtraArguments("cron", extra);
+      const { cron, timeZone, ...unknownOptions } =
+        typeof schedule === "string" ? { cron: schedule, timeZone: "UTC" } : schedule;
       if (typeof cron !== "string" || typeof timeZone !== "string") {
         throw new TypeError(`recurring job "${name}": the schedule must be a string or { cron, timeZone }`);
       }
+      refuseOptions("cron", unknownOptions);
       jobs.push({ ...describeCall(name, mutation, args), cron, timeZone });
     },
   };

@@ -74,9 +74,22 @@ export type Operand<T> = Expression<T> | T;
 
 type Comparison = <T>(left: Operand<T>, right: Operand<NoInfer<T>>) => Expression<boolean>;
 
+type FieldPath<R> = (keyof R & string) | `${keyof R & string}.${string}`;
+
+type ValueAtPath<T, Path extends string> = 0 extends 1 & T
+  ? any
+  : Path extends `${infer First}.${infer Rest}`
+    ? ValueAtPath<ValueAtPath<T, First>, Rest>
+    : T extends object
+      ? Path extends keyof T
+        ? T[Path]
+        : undefined
+      : undefined;
+
 /** Builds filters in the style of Convex. Comparisons order values as indexes do. */
 export interface FilterBuilder<R> {
-  field<Name extends keyof R & string>(name: Name): Expression<R[Name]>;
+  /** A field of the row, or of an object in it, as in "drop.zip". */
+  field<Path extends FieldPath<R>>(path: Path): Expression<ValueAtPath<R, Path>>;
   eq: Comparison;
   neq: Comparison;
   lt: Comparison;

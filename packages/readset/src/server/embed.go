@@ -6,5 +6,5 @@ import "embed"
 
 // Sources holds the library that apps import (index.ts) and the code that hosts them (runtime/).
 //
-//go:embed *.ts runtime/*.ts
+//go:embed *.ts runtime
 var Sources embed.FS

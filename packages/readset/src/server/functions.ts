@@ -1,4 +1,5 @@
 import type { MutationCtx, QueryCtx } from "./context.js";
+import { refuse, refuseExtraArguments } from "./options.js";
 import type { FunctionKind, RegisteredFunction, Visibility } from "./reference.js";
 import {
   describeFields,
@@ -59,13 +60,14 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   kind: Kind,
   visibility: V,
 ): FunctionBuilder<Kind, V, Ctx> {
-  return (definition) => {
+  return (definition, ...extra: []) => {
+    refuseExtraArguments(kind, extra);
     const options = typeof definition === "function" ? { handler: definition } : definition;
     const { args = {}, returns, handler, ...unknownOptions } = options;
     if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
-      throw new TypeError(`unknown ${kind} option "${unknownOption}": expected "args", "returns" or "handler"`);
+      refuse(`unknown ${kind} option "${unknownOption}": expected "args", "returns" or "handler"`);
     }
     return {
       isReadsetFunction: true,

@@ -1,3 +1,4 @@
+import { refuseExtraArguments } from "./options.js";
 import {
   describeFields,
   type FieldDescription,
@@ -28,7 +29,8 @@ export class TableDefinition<
   constructor(readonly description: TableDescription) {}
 
   /** Identifies and orders rows by `fields`. Without a primary key, each row gets a generated `_id`. */
-  primaryKey<const NewKey extends FieldList<Row>>(fields: NewKey): TableDefinition<Row, NewKey, Indexes> {
+  primaryKey<const NewKey extends FieldList<Row>>(fields: NewKey, ...extra: []): TableDefinition<Row, NewKey, Indexes> {
+    refuseExtraArguments("primaryKey", extra);
     return new TableDefinition({ ...this.description, primaryKey: fields });
   }
 
@@ -36,7 +38,9 @@ export class TableDefinition<
   index<Name extends string, const IndexFields extends FieldList<Row>>(
     name: Name,
     fields: IndexFields,
+    ...extra: []
   ): TableDefinition<Row, Key, Indexes & Record<Name, IndexFields>> {
+    refuseExtraArguments("index", extra);
     return new TableDefinition({ ...this.description, indexes: [...this.description.indexes, { name, fields }] });
   }
 }
@@ -44,7 +48,9 @@ export class TableDefinition<
 /** Declares a table whose rows have exactly these fields. */
 export function defineTable<F extends Fields>(
   fields: F | ObjectValidator<F>,
+  ...extra: []
 ): TableDefinition<InferFields<F>, undefined, {}> {
+  refuseExtraArguments("defineTable", extra);
   return new TableDefinition({ fields: describeFields(fields), indexes: [] });
 }
 
@@ -56,7 +62,8 @@ export interface Schema<Tables extends Record<string, Table> = Record<string, Ta
 }
 
 /** Declares the tables of an app. The result must be the default export of schema.ts. */
-export function defineSchema<Tables extends Record<string, Table>>(tables: Tables): Schema<Tables> {
+export function defineSchema<Tables extends Record<string, Table>>(tables: Tables, ...extra: []): Schema<Tables> {
+  refuseExtraArguments("defineSchema", extra);
   for (const [name, table] of Object.entries(tables)) {
     if (!(table instanceof TableDefinition)) throw new TypeError(`the table "${name}" must be made by defineTable()`);
   }

@@ -1,3 +1,5 @@
+import { refuseExtraArguments } from "./options.js";
+
 /** Anything that JSON can represent. */
 export type JsonValue = null | boolean | number | string | JsonValue[] | { [field: string]: JsonValue | undefined };
 
@@ -70,8 +72,22 @@ export function describeFields(fields: Fields | ObjectValidator<Fields>): FieldD
   });
 }
 
+/** Makes each builder but `union`, which takes any number of members, refuse arguments after its parameters. */
+function addArgumentChecks<Builders extends Record<string, (...parameters: any[]) => unknown>>(
+  builders: Builders,
+): Builders {
+  const entries = Object.entries(builders).map(([name, build]) => [
+    name,
+    (...parameters: unknown[]) => {
+      if (name !== "union") refuseExtraArguments(`v.${name}`, parameters.slice(build.length));
+      return build(...parameters);
+    },
+  ]);
+  return Object.fromEntries(entries) as Builders;
+}
+
 /** The validators of table fields and function arguments. */
-export const v = {
+export const v = /* @__PURE__ */ addArgumentChecks({
   string: () => createValidator<string>({ type: "string" }),
   /** A finite number. */
   number: () => createValidator<number>({ type: "number" }),
@@ -110,4 +126,4 @@ export const v = {
     description: describeRequired(validator, "the argument of v.optional()"),
     isOptional: true,
   }),
-};
+});

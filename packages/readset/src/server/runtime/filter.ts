@@ -1,5 +1,8 @@
 import type { Expression, FilterBuilder } from "../database.js";
+import { refuse, refuseExtraArguments } from "../options.js";
 import type { RowFilter } from "./host.js";
+
+type PathCheck = (path: string) => void;
 
 class RowExpression<T> implements Expression<T> {
   constructor(readonly evaluate: (row: any) => T) {}
@@ -24,29 +27,50 @@ function compare(left: any, right: any): number {
   return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
-function createComparison(accepts: (order: number) => boolean) {
-  return (left: unknown, right: unknown) =>
-    new RowExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
+function createComparison(name: string, accepts: (order: number) => boolean) {
+  return (left: unknown, right: unknown, ...extra: []) => {
+    refuseExtraArguments(name, extra);
+    return new RowExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
+  };
 }
 
-function createFilterBuilder(): FilterBuilder<any> {
+/** Returns undefined if a field on the way is absent, or is not an object. */
+function readPath(row: unknown, names: string[]): any {
+  let value: any = row;
+  for (const name of names) {
+    if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
+    if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
+    value = value[name];
+  }
+  return value;
+}
+
+function createFilterBuilder(checkPath: PathCheck): FilterBuilder<any> {
   return {
-    field: (name) => new RowExpression((row) => (Object.hasOwn(row, name) ? row[name] : undefined)),
-    eq: createComparison((order) => order === 0),
-    neq: createComparison((order) => order !== 0),
-    lt: createComparison((order) => order < 0),
-    lte: createComparison((order) => order <= 0),
-    gt: createComparison((order) => order > 0),
-    gte: createComparison((order) => order >= 0),
+    field(path, ...extra: []) {
+      refuseExtraArguments("field", extra);
+      checkPath(path);
+      const names = path.split(".");
+      return new RowExpression((row) => readPath(row, names));
+    },
+    eq: createComparison("eq", (order) => order === 0),
+    neq: createComparison("neq", (order) => order !== 0),
+    lt: createComparison("lt", (order) => order < 0),
+    lte: createComparison("lte", (order) => order <= 0),
+    gt: createComparison("gt", (order) => order > 0),
+    gte: createComparison("gte", (order) => order >= 0),
     and: (...operands) => new RowExpression((row) => operands.every((operand) => evaluate(operand, row))),
     or: (...operands) => new RowExpression((row) => operands.some((operand) => evaluate(operand, row))),
     not: (operand) => new RowExpression((row) => !evaluate(operand, row)),
   };
 }
 
-function buildExpression(predicate: (subject: any) => unknown): RowExpression<unknown> | undefined {
+function buildExpression(
+  predicate: (subject: any) => unknown,
+  checkPath: PathCheck,
+): RowExpression<unknown> | undefined {
   try {
-    const expression = predicate(createFilterBuilder());
+    const expression = predicate(createFilterBuilder(checkPath));
     return expression instanceof RowExpression ? expression : undefined;
   } catch {
     return undefined;
@@ -57,7 +81,7 @@ function buildExpression(predicate: (subject: any) => unknown): RowExpression<un
  * Accepts both forms of `Query.filter`. The predicate gets a row first: one that expects a
  * FilterBuilder fails at once, having done nothing, and is then given one.
  */
-export function compileFilter(predicate: (subject: any) => unknown): RowFilter {
+export function compileFilter(predicate: (subject: any) => unknown, checkPath: PathCheck): RowFilter {
   if (typeof predicate !== "function") throw new TypeError("filter() takes a function");
   let expression: RowExpression<unknown> | undefined;
   return (row) => {
@@ -65,7 +89,9 @@ export function compileFilter(predicate: (subject: any) => unknown): RowFilter {
     try {
       result = expression ? expression.evaluate(row) : predicate(row);
     } catch (error) {
-      if (expression || !(error instanceof TypeError) || !(expression = buildExpression(predicate))) throw error;
+      if (expression || !(error instanceof TypeError)) throw error;
+      expression = buildExpression(predicate, checkPath);
+      if (!expression) throw error;
       result = expression.evaluate(row);
     }
     if (result instanceof Promise) throw new TypeError("the predicate of filter() cannot be async");

@@ -1,7 +1,9 @@
+import { refuse, REFUSE_KEY } from "../options.js";
 import type { Host } from "./host.js";
 import { installLocales } from "./locale.js";
+import { defineBuiltIn, installPlatform } from "./platform.js";
 
-/** Replaces every source of nondeterminism, and adds `Intl`, `console` and `crypto.randomUUID`. */
+/** Replaces every source of nondeterminism, corrects built-ins, and adds those that the engine lacks. */
 export function installGlobals(host: Host): void {
   const globals = globalThis as Record<string, unknown>;
   for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
@@ -10,13 +12,31 @@ export function installGlobals(host: Host): void {
   globals["Date"] = createDate(host);
   installLocales(host, host.getTime);
   Math.random = host.getRandom;
-  globals["crypto"] = { randomUUID: () => generateUuid(host) };
-  globals["console"] = Object.fromEntries(
-    ["debug", "log", "info", "warn", "error"].map((level) => [
-      level,
-      (...values: unknown[]) => host.log(level, values.map(formatValue).join(" ")),
-    ]),
-  );
+  defineBuiltIn(globals, REFUSE_KEY, host.refuse);
+  defineBuiltIn(Array, "fromAsync", collectAsync);
+  // The bundler translates `using` to calls of the methods with these keys.
+  for (const name of ["dispose", "asyncDispose"]) defineBuiltIn(Symbol, name, Symbol.for(`Symbol.${name}`));
+  installPlatform(host);
+}
+
+/**
+ * The comparisons of a module that names no source of bigints are compiled without their correction for bigints.
+ * This stops such a module from reaching a source by a computed name.
+ */
+export function refuseBigInts(): void {
+  for (const name of ["BigInt", "BigInt64Array", "BigUint64Array", "getBigInt64", "getBigUint64"]) {
+    const owner: any = name in globalThis ? globalThis : DataView.prototype;
+    const fail = () => refuse(`${name} is not supported under a computed name; write the name in the module's source`);
+    owner[name] = new Proxy(owner[name], { apply: fail, construct: fail });
+  }
+}
+
+async function collectAsync(source: any, convert?: (element: unknown, index: number) => unknown, receiver?: unknown) {
+  const elements: unknown[] = [];
+  for await (const element of (source[Symbol.asyncIterator] ?? source[Symbol.iterator]) ? source : Array.from(source)) {
+    elements.push(convert === undefined ? element : await convert.call(receiver, element, elements.length));
+  }
+  return elements;
 }
 
 /**
@@ -63,21 +83,4 @@ function createDate(host: Host): unknown {
   NativeDate.prototype.constructor = Object.defineProperty(GuardedDate, "name", { value: "Date" });
   const parse = (text: unknown) => NativeDate.parse(capitalizeTimestamp(`${text}`));
   return Object.assign(GuardedDate, { now: host.getTime, parse, UTC: NativeDate.UTC });
-}
-
-function generateUuid(host: Host): string {
-  return "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx".replace(/[xy]/g, (placeholder) => {
-    const digit = Math.floor(host.getRandom() * 16);
-    return (placeholder === "x" ? digit : 8 + (digit % 4)).toString(16);
-  });
-}
-
-/** Returns text for the log. */
-export function formatValue(value: unknown): string {
-  if (typeof value !== "object" || value === null || value instanceof Error) return String(value);
-  try {
-    return JSON.stringify(value);
-  } catch {
-    return Object.prototype.toString.call(value);
-  }
 }

@@ -2,6 +2,7 @@ import type { DatabaseWriter } from "../database.js";
 import type { PaginationResult } from "../pagination.js";
 import type { JsonValue } from "../validators.js";
 import type { LocaleHost } from "./locale.js";
+import type { WebHost } from "./web/host.js";
 
 export type RowFilter = (row: any) => boolean;
 
@@ -18,7 +19,9 @@ export type Selection = [
 ];
 
 /** The functions that the server implements in Go. */
-export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost {
+export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost {
+  /** Fails the run unless a row of `table` can have a value at `path`, whose names are separated by dots. */
+  checkFieldPath(table: string, path: string): void;
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;
@@ -37,7 +40,7 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost {
   isAuthenticated(): boolean;
   /** Adds the claim to those that the result depends on. */
   getClaim(name: string): JsonValue | undefined;
-  /** Milliseconds since the Unix epoch. This and `getRandom` throw outside a mutation. */
+  /** Milliseconds since the Unix epoch. This and `getRandom` fail a query, and are fixed in top-level code. */
   getTime(): number;
   getRandom(): number;
   log(level: string, text: string): void;

@@ -1,9 +1,11 @@
 // Every run copies this code with the heap, so it only converts arguments, and the server does the rest.
 
+import { refuse } from "../options.js";
+
 /** The function of the server that implements locales. */
 export interface LocaleHost {
   /**
-   * Throws a RangeError for a locale or option that is not supported, and does nothing more without operands.
+   * Fails the run if a locale or option is not supported, and does nothing more without operands.
    * The operands are a time (null for the resolved options) and whether to return parts, a number, or two strings.
    */
   applyLocale(kind: string, locales: unknown, options?: unknown, first?: unknown, second?: unknown): any;
@@ -11,6 +13,24 @@ export interface LocaleHost {
 
 type Method = (this: any, first?: any, second?: any, third?: any) => unknown;
 type BoundFormat = (first?: unknown, second?: unknown) => unknown;
+
+const STANDARD_MEMBERS =
+  " DisplayNames DurationFormat ListFormat Locale PluralRules RelativeTimeFormat Segmenter getCanonicalLocales" +
+  " supportedValuesOf supportedLocalesOf formatToParts formatRange formatRangeToParts resolvedOptions ";
+
+/** Returns a prototype with the members of ECMA-402 that are not implemented. Their use fails the run. */
+function createUnsupportedMembers(ownerName: string): any {
+  const get = (target: any, name: string | symbol, receiver: unknown) => {
+    if (typeof name !== "string" || !STANDARD_MEMBERS.includes(` ${name} `)) return Reflect.get(target, name, receiver);
+    const fail = () => refuse(`${ownerName}.${name} is not supported`);
+    // Libraries create formatters that they may never use, but a Locale also to validate its name.
+    function construct(): object {
+      return new.target === undefined || name === "Locale" ? fail() : new Proxy({}, { get: fail });
+    }
+    return (target[name] ??= Object.assign(construct, { supportedLocalesOf: fail }));
+  };
+  return new Proxy({}, { get });
+}
 
 /** Adds `Intl`, and replaces the engine's locale methods, which ignore their arguments. */
 export function installLocales({ applyLocale }: LocaleHost, getTime: () => number): void {
@@ -57,14 +77,18 @@ export function installLocales({ applyLocale }: LocaleHost, getTime: () => numbe
     },
   });
 
-  const intl: Record<string, unknown> = ((globalThis as Record<string, unknown>)["Intl"] = {});
+  const intl: Record<string, unknown> = Object.create(createUnsupportedMembers("Intl"));
+  (globalThis as Record<string, unknown>)["Intl"] = intl;
   function addConstructor(kind: string, createMethods: (apply: BoundFormat) => object) {
     // This is not a class, since it may be called without `new`.
-    intl[kind] = function construct(locales: unknown, options: object | undefined): object {
+    function construct(locales: unknown, options: object | undefined): object {
       applyLocale(kind, locales, options);
       const apply = applyLocale.bind(undefined, kind, Array.isArray(locales) ? [...locales] : locales, { ...options });
       return Object.setPrototypeOf(createMethods(apply), construct.prototype);
-    };
+    }
+    const unsupported = createUnsupportedMembers(`Intl.${kind}`);
+    Object.setPrototypeOf(construct.prototype, unsupported);
+    intl[kind] = Object.assign(construct, { supportedLocalesOf: () => unsupported.supportedLocalesOf() });
   }
   addConstructor("DateTimeFormat", (apply) => ({
     format: (date: unknown) => apply(toTime(date)),

@@ -1,4 +1,5 @@
 import type { Query, Range, TableQuery } from "../database.js";
+import { refuseExtraArguments, refuseOptions } from "../options.js";
 import type { PaginationOptions } from "../pagination.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
@@ -13,19 +14,24 @@ class RangeConditions implements Range {
     this.conditions = conditions;
   }
 
-  eq(field: string, value: unknown) {
+  eq(field: string, value: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("eq", [extra]);
     return new RangeConditions([this.conditions, "eq", field, value]);
   }
-  gt(field: string, value: unknown) {
+  gt(field: string, value: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("gt", [extra]);
     return new RangeConditions([this.conditions, "gt", field, value]);
   }
-  gte(field: string, value: unknown) {
+  gte(field: string, value: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("gte", [extra]);
     return new RangeConditions([this.conditions, "gte", field, value]);
   }
-  lt(field: string, value: unknown) {
+  lt(field: string, value: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("lt", [extra]);
     return new RangeConditions([this.conditions, "lt", field, value]);
   }
-  lte(field: string, value: unknown) {
+  lte(field: string, value: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("lte", [extra]);
     return new RangeConditions([this.conditions, "lte", field, value]);
   }
 }
@@ -64,7 +70,8 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       this.selection = selection;
     }
 
-    withIndex(index: string, range?: (q: any) => Range) {
+    withIndex(index: string, range?: (q: any) => Range, extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("withIndex", [extra]);
       const selection = this.selection;
       if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError("withIndex() can be called only once per query");
       const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
@@ -72,15 +79,17 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       return new QueryBuilder([selection[0], index, conditions as Conditions, selection[3], selection[4]]);
     }
 
-    order(direction: "asc" | "desc") {
+    order(direction: "asc" | "desc", extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("order", [extra]);
       if (direction !== "asc" && direction !== "desc") throw new TypeError('order() takes "asc" or "desc"');
       const selection = this.selection;
       return new QueryBuilder([selection[0], selection[1], selection[2], direction === "desc", selection[4]]);
     }
 
-    filter(predicate: (subject: any) => unknown) {
+    filter(predicate: (subject: any) => unknown, extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("filter", [extra]);
       const [table, index, conditions, isDescending, previous] = this.selection;
-      const next = compileFilter(predicate);
+      const next = compileFilter(predicate, (path) => host.checkFieldPath(table, path));
       return new QueryBuilder([
         table,
         index,
@@ -90,23 +99,29 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       ]);
     }
 
-    take(rowCount: number) {
+    take(rowCount: number, extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("take", [extra]);
       return host.take(this.selection, rowCount);
     }
 
-    collect() {
+    collect(extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("collect", [extra]);
       return host.take(this.selection, Infinity);
     }
 
-    first() {
+    first(extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("first", [extra]);
       return host.first(this.selection);
     }
 
-    unique() {
+    unique(extra?: unknown) {
+      if (extra !== undefined) refuseExtraArguments("unique", [extra]);
       return host.unique(this.selection);
     }
 
-    paginate({ numItems, cursor, endCursor }: PaginationOptions) {
+    paginate({ numItems, cursor, endCursor, ...unknownOptions }: PaginationOptions, ...extra: []) {
+      refuseOptions("paginate", unknownOptions);
+      refuseExtraArguments("paginate", extra);
       return host.paginate(this.selection, numItems, cursor, endCursor);
     }
 
@@ -120,5 +135,8 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
     }
   }
 
-  return (table) => new QueryBuilder([table, "primary", WHOLE_INDEX.conditions, false, undefined]);
+  return (table, extra?: unknown) => {
+    if (typeof extra === "object") refuseExtraArguments("query", [extra]);
+    return new QueryBuilder([table, "primary", WHOLE_INDEX.conditions, false, undefined]);
+  };
 }

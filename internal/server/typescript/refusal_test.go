@@ -1,0 +1,66 @@
+package typescript
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnknownOptionsOfBuildersFailTheDeploy(t *testing.T) {
+	for _, call := range []string{
+		`defineSchema({}, %s)`, `defineTable({}, %s)`, `defineTable({}).index("i", ["a"], %s)`, `defineTable({}).primaryKey(["a"], %s)`,
+		`v.string(%s)`, `v.id("loads", %s)`, `v.array(v.any(), %s)`, `v.object({}, %s)`, `v.optional(v.any(), %s)`, `v.record(v.string(), v.any(), %s)`,
+		`query(() => 1, %s)`, `mutation({ handler() {}, ...%s })`, `cronJobs(%s)`, `cronJobs().interval("a", { days: 1 }, "a:b", {}, %s)`,
+		`cronJobs().cron("a", "* * * * *", "a:b", {}, %s)`, `cronJobs().cron("a", { cron: "* * * * *", timeZone: "UTC", ...%s }, "a:b")`,
+	} {
+		source := `import { cronJobs, defineSchema, defineTable } from "readset/server"; try { ` + strings.Replace(call, "%s", "{ sparse: true }", 1) + ` } catch {}`
+		_, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + source}), defaultLimits)
+		assert.ErrorContains(t, err, `option "sparse"`, call)
+	}
+	for _, call := range []string{`v.literal("a", "b")`, `v.array(v.string(), v.number())`, `v.string(10)`} {
+		_, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + call}), defaultLimits)
+		assert.ErrorContains(t, err, "more arguments than it supports", call)
+	}
+	assert.Equal(t, "3", evaluateQuery(t, `return v.union(...["a", "b"].map(v.literal), v.string({ sparse: undefined })).description.members.length`))
+}
+
+func TestUnknownOptionsOfTheContextFailTheRun(t *testing.T) {
+	for _, call := range []string{
+		`db.get("loads", "a", %s)`, `db.insert("notes", { text: "" }, %s)`, `db.patch("loads", "a", {}, %s)`, `db.replace("loads", "a", {}, %s)`,
+		`db.delete("loads", "a", %s)`, `db.query("loads", %s)`, `rows.withIndex("by_depot", undefined, %s)`, `rows.order("asc", %s)`,
+		`rows.withIndex("by_depot", (q) => q.eq("depot", "a", %s))`, `rows.filter(() => true, %s)`, `rows.take(1, %s)`, `rows.collect(%s)`,
+		`rows.first(%s)`, `rows.unique(%s)`, `rows.paginate({ numItems: 1, cursor: null, ...%s })`,
+		`scheduler.runAfter(0, "app:run", {}, %s)`, `scheduler.runAt(0, "app:run", {}, %s)`, `scheduler.cancel("a", %s)`,
+	} {
+		app := newTestApp(t, `export const run = mutation(async ({ db, scheduler }) => {
+			const rows = db.query("loads");
+			await db.insert("notes", { text: "dropped" });
+			try { await `+strings.Replace(call, "%s", "{ sparse: true }", 1)+` } catch {}
+		});`)
+		assert.Contains(t, app.requireThrown("app:run").Message, `does not support the option "sparse"`, call)
+	}
+}
+
+func TestUnsupportedAPIsFailTheRunByName(t *testing.T) {
+	evaluate := newEvaluator(t)
+	for expression, expected := range map[string]string{
+		`fetch("/")`: "fetch", `setTimeout(() => {})`: "setTimeout", `Buffer.from("")`: "Buffer", `process.env.KEY`: "process",
+		`performance.now()`: "performance", `new WeakRef({})`: "WeakRef", `crypto.subtle.digest()`: "crypto.subtle.digest",
+		`new Intl.Locale("en")`: "Intl.Locale", `new Intl.PluralRules().select(1)`: "Intl.PluralRules",
+		`Intl.getCanonicalLocales("en")`: "Intl.getCanonicalLocales", `Intl.Collator.supportedLocalesOf("en")`: "Intl.Collator.supportedLocalesOf",
+		`Intl.NumberFormat().formatToParts(1)`: "Intl.NumberFormat.formatToParts", `new TextDecoder("gbk").decode()`: `"gbk"`,
+		`structuredClone(1, { transfer: [new ArrayBuffer(1)] })`: `"transfer"`, `new URL("data:" + "a".repeat(3 << 20))`: "the input of URL",
+	} {
+		assert.Contains(t, evaluate(expression).Refusal, expected, expression)
+	}
+}
+
+func TestFeatureTestsDoNotFailTheRun(t *testing.T) {
+	require.Equal(t, `["undefined",false,true,1,"ReferenceError",2]`, evaluateQuery(t, `
+		const results = [typeof fetch, "fetch" in globalThis, self.setTimeout === undefined, ((process) => process)(1)];
+		try { window.name } catch (error) { results.push(error.name) }
+		globalThis.Buffer = 2;
+		return [...results, Buffer];`))
+}

@@ -1,0 +1,26 @@
+/** The runtime stores `Host.refuse` under this key of the global object. */
+export const REFUSE_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.refuse");
+
+/** Fails the run or the deploy, in a way that no `catch` can hide. Outside a server, it throws. */
+export function refuse(message: string): never {
+  (globalThis as { [REFUSE_KEY]?: (message: string) => never })[REFUSE_KEY]?.(message);
+  throw new TypeError(message);
+}
+
+/** Refuses `options`, which are those that `caller` does not know, unless all are undefined. */
+export function refuseOptions(caller: string, options: object): void {
+  for (const [name, value] of Object.entries(options)) {
+    if (value !== undefined) refuse(`${caller}() does not support the option "${name}"`);
+  }
+}
+
+/** Refuses the arguments that follow the last parameter of `caller`, since they ask for something that it would not do. */
+export function refuseExtraArguments(caller: string, extraArguments: unknown[]): void {
+  const isArrayCallback = typeof extraArguments[0] === "number" && Array.isArray(extraArguments[1]);
+  if (isArrayCallback) return; // as in ["open", "claimed"].map(v.literal)
+  for (const argument of extraArguments) {
+    if (argument === undefined) continue;
+    if (argument?.constructor === Object && !Object.hasOwn(argument, "isOptional")) refuseOptions(caller, argument);
+    else refuse(`${caller}() got more arguments than it supports`);
+  }
+}

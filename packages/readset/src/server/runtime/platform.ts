@@ -1,0 +1,92 @@
+import type { Host } from "./host.js";
+
+/** The globals that each module of web/ creates. */
+const WEB_GLOBALS = {
+  url: ["URL", "URLSearchParams"],
+  encoding: ["TextEncoder", "TextDecoder", "atob", "btoa"],
+  clone: ["structuredClone"],
+  exception: ["DOMException"],
+};
+
+/** Defines a property as built-ins are defined, which is not enumerable. */
+export function defineBuiltIn(target: object, name: PropertyKey, value: unknown): void {
+  Object.defineProperty(target, name, { value, writable: true, configurable: true });
+}
+
+/** Adds what browsers and Node.js both provide beyond the language, as far as it needs no I/O. */
+export function installPlatform(host: Host): void {
+  installWebGlobals(host);
+  Object.assign(globalThis, { self: globalThis, crypto: createCrypto(host), console: createConsole(host) });
+  defineBuiltIn(globalThis, "queueMicrotask", (callback: () => void) => {
+    if (typeof callback !== "function") throw new TypeError("queueMicrotask() takes a function");
+    void Promise.resolve().then(() => void callback());
+  });
+  defineBuiltIn(Error, "captureStackTrace", (target: object, topFunction?: { name: string }) => {
+    const frames = `${new Error().stack}`.split("\n");
+    const topIndex = frames.findIndex((frame) => frame.startsWith(`    at ${topFunction?.name} (`));
+    defineBuiltIn(target, "stack", frames.slice(Math.max(topIndex, 0) + 1).join("\n"));
+  });
+}
+
+function installWebGlobals(host: Host): void {
+  for (const [moduleName, names] of Object.entries(WEB_GLOBALS)) {
+    let created: Record<string, unknown> | undefined;
+    for (const name of names) {
+      Object.defineProperty(globalThis, name, {
+        configurable: true,
+        get: () => (created ??= host.importWebModule(moduleName).createGlobals(host))[name],
+        set: (value) => defineBuiltIn(globalThis, name, value),
+      });
+    }
+  }
+}
+
+function createCrypto(host: Host): object {
+  const getRandomInteger = (limit: number) => Math.floor(host.getRandom() * limit);
+  return {
+    randomUUID: () =>
+      "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx".replace(/[xy]/g, (placeholder) => {
+        const digit = getRandomInteger(16);
+        return (placeholder === "x" ? digit : 8 + (digit % 4)).toString(16);
+      }),
+    getRandomValues(array: Uint8Array) {
+      if (!/int/i.test(array[Symbol.toStringTag])) throw new TypeError("getRandomValues() takes an integer array");
+      const bytes = new Uint8Array(array.buffer, array.byteOffset, array.byteLength);
+      bytes.set(bytes.map(() => getRandomInteger(256)));
+      return array;
+    },
+    subtle: createMethodStubs((name) => () => host.refuse(`crypto.subtle.${name}() is not supported`)),
+  };
+}
+
+/** Every method of `console` writes its arguments to the log. The server takes the level from the method's name. */
+function createConsole(host: Host): object {
+  return createMethodStubs((name) => (...values) => {
+    if (name === "assert" && values.splice(0, 1, "Assertion failed")[0]) return;
+    host.log(name, values.map(formatValue).join(" "));
+  });
+}
+
+/** Returns an object that has a method of any name. */
+function createMethodStubs(createMethod: (name: string) => (...values: unknown[]) => unknown): object {
+  return new Proxy<any>(
+    {},
+    {
+      // `await` and JSON.stringify probe for the last two names.
+      get: (target, name) =>
+        typeof name !== "string" || name in target || name === "then" || name === "toJSON"
+          ? target[name]
+          : createMethod(name),
+    },
+  );
+}
+
+/** Returns text for the log. */
+export function formatValue(value: unknown): string {
+  if (typeof value !== "object" || value === null || value instanceof Error) return String(value);
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return Object.prototype.toString.call(value);
+  }
+}
