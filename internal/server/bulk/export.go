@@ -3,6 +3,7 @@ package bulk
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -61,7 +62,7 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 		defer release()
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
-	reader := snapshotReader{store: s.Store, at: at, commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
+	reader := snapshotReader{store: s.Store, at: at, isSalvage: request.URL.Query().Get("salvage") == "true", commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
 	for position, exported := range current.Tables {
 		if len(names) > 0 && !slices.Contains(names, exported.Name) {
 			continue
@@ -92,11 +93,13 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 // snapshotReader reads past the cache, which an export would only flush.
 //
 // A lock that outlasts storageTimeout waits for a region without a majority, which may never return. The reader then finishes
-// each transaction with such a lock that some available region has committed, and leaves out the others. A region that is now lost
-// may have committed one of those, so a transaction that is included may have read its writes there.
+// each transaction with such a lock that some available region has committed. Any other transaction in doubt fails the export:
+// a region that is now lost may have committed it, and later transactions may have read its writes there.
 type snapshotReader struct {
-	store        kv.Store
-	at           kv.Stamp
+	store kv.Store
+	at    kv.Stamp
+	// isSalvage omits the transactions in doubt instead, so that the rows may be the state at no timestamp.
+	isSalvage    bool
 	ignoresLocks bool
 	lockedKeys   []kv.ReadRange
 	doubtEvents  []ExportEvent
@@ -111,6 +114,10 @@ func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.Read
 		return r.readPage(exported, span)
 	} else if err != nil {
 		return kv.ReadResult{}, err
+	}
+	if len(page.LockedKeys) > 0 && !r.isSalvage {
+		return kv.ReadResult{}, fmt.Errorf("the row %s is written by a transaction whose outcome only an unavailable region knows; restore that region's majority, "+
+			"or pass --salvage to omit such transactions, although the rows may then be inconsistent", describeRow(exported, page.LockedKeys[0]))
 	}
 	for _, key := range page.LockedKeys {
 		r.lockedKeys = append(r.lockedKeys, kv.ReadRange{Span: kv.Span{Start: key}, IgnoresLocks: true})

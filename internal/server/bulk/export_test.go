@@ -3,7 +3,6 @@ package bulk_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"math"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/servertest"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/tools/transfer"
 )
 
@@ -111,7 +109,7 @@ func TestExportIncludesATransactionThatAnyRegionHasCommitted(t *testing.T) {
 }
 
 // The commit of row 3 precedes that of row 0, and only a lost region knows its outcome.
-func TestKnownIssueExportBesideALostRegionOmitsAnEarlierCommit(t *testing.T) {
+func TestExportBesideALostRegionFailsInsteadOfOmittingACommit(t *testing.T) {
 	store := &recoveringStore{Store: servertest.NewConfig().Store, missingFindCount: math.MaxInt32}
 	send, writeRows := startAccounts(t, store)
 	const earlierRow, laterRow = `{"id":3,"balance":7}`, `{"id":0,"balance":7}`
@@ -120,11 +118,9 @@ func TestKnownIssueExportBesideALostRegionOmitsAnEarlierCommit(t *testing.T) {
 	var output bytes.Buffer
 	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
 	_, err := exporter.Export(t.Context(), []string{"first"})
-	var violation error
-	if err == nil && strings.Contains(output.String(), laterRow) && !strings.Contains(output.String(), earlierRow) {
-		violation = errors.New("the export has a commit and lacks an earlier one, so it is the state at no timestamp")
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.ErrorContains(t, err, "first[3]")
+	require.ErrorContains(t, err, "--salvage")
+	require.NotContains(t, output.String(), laterRow)
 }
 
 const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"
@@ -171,11 +167,11 @@ func startAccounts(t *testing.T, store kv.Store) (send transfer.SendRequest, wri
 	return send, writeRows
 }
 
-func TestExportLeavesOutOnlyTransactionsThatStayInDoubt(t *testing.T) {
+func TestSalvageOmitsOnlyTransactionsThatStayInDoubt(t *testing.T) {
 	store := &doubtingStore{Store: servertest.NewConfig().Store, isLocked: func(kv.ReadRange) bool { return true }}
 	send, _ := startAccounts(t, store)
 	var output bytes.Buffer
-	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	exporter := transfer.Exporter{Send: send, IsSalvage: true, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
 	summary, err := exporter.Export(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, original+original, output.String())

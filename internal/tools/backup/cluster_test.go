@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,23 +12,28 @@ import (
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
-// restoreIntoNewCluster returns a client of the restored cluster.
-func restoreIntoNewCluster(t *testing.T, location Location) *kvclient.Client {
+func startEmptyCluster(t *testing.T) *kvclient.Client {
 	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, nodes.Stop()) })
 	client, err := nodes.NewClient(nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	_, err = Restore(t.Context(), client, location, Options{})
+	return client
+}
+
+// restoreIntoNewCluster returns a client of the restored cluster.
+func restoreIntoNewCluster(t *testing.T, location Location) *kvclient.Client {
+	client := startEmptyCluster(t)
+	_, err := Restore(t.Context(), client, location, Options{AllowsRepeatedRequests: true})
 	require.NoError(t, err)
 	return client
 }
 
 // createBackupWithoutRecords writes a manifest with only the fields of format version 1.
-func createBackupWithoutRecords(t *testing.T) Location {
+func createBackupWithoutRecords(t *testing.T, age time.Duration) Location {
 	location := directory(t.TempDir())
-	contents, err := encodeManifest(&Manifest{Timestamp: uint64(time.Now().UnixMicro())})
+	contents, err := encodeManifest(&Manifest{Timestamp: uint64(time.Now().Add(-age).UnixMicro())})
 	require.NoError(t, err)
 	require.NoError(t, location.createFile(t.Context(), manifestName, contents))
 	return location
@@ -44,7 +48,7 @@ func commitRequest(t *testing.T, client *kvclient.Client, lead time.Duration) er
 }
 
 func TestRequestThatABackupWithoutRecordsMayContainIsRefused(t *testing.T) {
-	location := createBackupWithoutRecords(t)
+	location := createBackupWithoutRecords(t, 0)
 	for range 2 { // the backup of the restored cluster lacks the same records
 		client := restoreIntoNewCluster(t, location)
 		require.ErrorIs(t, commitRequest(t, client, 5*time.Minute), kv.ErrRequestExpired)
@@ -56,19 +60,19 @@ func TestRequestThatABackupWithoutRecordsMayContainIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLateRetryRunsAgainAfterABackupWithoutRecords(t *testing.T) {
-	const lead = 5 * time.Minute
-	client := restoreIntoNewCluster(t, createBackupWithoutRecords(t))
-	require.NoError(t, client.SkipToTimestamp(uint64(time.Now().Add(2*lead).UnixMicro()), DefaultTimeout))
-	var violation error
-	if err := commitRequest(t, client, lead); err == nil {
-		violation = fmt.Errorf("a request dated %v after the backup committed, although the backup may contain its writes", lead)
-	}
-	knownissue.ExpectFailure(t, violation)
+func TestBackupWithoutRecordsIsRefusedUntilItsRequestsHaveExpired(t *testing.T) {
+	client := startEmptyCluster(t)
+	_, err := Restore(t.Context(), client, createBackupWithoutRecords(t, 23*time.Hour), Options{})
+	require.ErrorContains(t, err, "--allow-repeated-requests")
+
+	_, err = Restore(t.Context(), client, createBackupWithoutRecords(t, 25*time.Hour), Options{})
+	require.NoError(t, err)
+	require.ErrorIs(t, commitRequest(t, client, -90*time.Minute), kv.ErrRequestExpired)
+	require.NoError(t, commitRequest(t, client, 0))
 }
 
 func TestKnownIssueRequestFloorInTheFutureStays(t *testing.T) {
-	source := restoreIntoNewCluster(t, createBackupWithoutRecords(t))
+	source := restoreIntoNewCluster(t, createBackupWithoutRecords(t, 0))
 	// A sweep of release 9c81c87 stored such a floor after the clocks had been ahead.
 	floors := kvclient.RequestFloors{ExpiredMillis: uint64(time.Now().Add(30 * 24 * time.Hour).UnixMilli())}
 	require.NoError(t, source.ExpireRequests(floors, DefaultTimeout))

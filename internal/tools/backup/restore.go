@@ -68,6 +68,9 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if err := r.checkClusterIsEmpty(manifest); err != nil {
 		return nil, err
 	}
+	if err := r.checkRetriesAreDetectable(manifest); err != nil {
+		return nil, err
+	}
 	if _, err := Verify(ctx, location, options); err != nil {
 		return nil, err
 	}
@@ -108,6 +111,25 @@ func (r *restoration) checkClusterIsEmpty(manifest *Manifest) error {
 	return nil
 }
 
+// checkRetriesAreDetectable refuses a backup without request records until the id of every request in it is dated in the past.
+// Before that time, the retry of such a request looks like a new request.
+func (r *restoration) checkRetriesAreDetectable(manifest *Manifest) error {
+	safeTime := manifest.getMaxRequestTime()
+	if manifest.hasRequestRecords() || r.AllowsRepeatedRequests || host.GetWallClock().After(safeTime) {
+		return nil
+	}
+	return fmt.Errorf("this backup of format version 1 has no request records, so a retry from a client whose clock is ahead could run its mutation twice; "+
+		"restore it after %s, restore a backup of a later release, or pass --allow-repeated-requests to accept that risk",
+		safeTime.Add(time.Second).UTC().Format(time.RFC3339))
+}
+
+func (m *Manifest) hasRequestRecords() bool { return m.RequestFloorMillis != 0 }
+
+// getMaxRequestTime returns the latest time in the id of a request whose writes a backup without request records may contain.
+func (m *Manifest) getMaxRequestTime() time.Time {
+	return time.UnixMicro(int64(m.Timestamp)).Add(maxRequestLead)
+}
+
 func (r *restoration) writeBackup(ctx context.Context, location Location, manifest *Manifest) error {
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
@@ -115,8 +137,8 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
 	// has none at all, and a request may have been dated up to maxRequestLead ahead.
 	floors := kvclient.RequestFloors{ExpiredMillis: manifest.RequestFloorMillis, UnrecordedMillis: manifest.UnrecordedRequestMillis}
-	if floors.ExpiredMillis == 0 {
-		floors.UnrecordedMillis = manifest.Timestamp/1000 + uint64(maxRequestLead.Milliseconds())
+	if !manifest.hasRequestRecords() {
+		floors.UnrecordedMillis = uint64(manifest.getMaxRequestTime().UnixMilli())
 		floors.ExpiredMillis = min(floors.UnrecordedMillis, uint64(host.GetWallClock().UnixMilli())) // a later floor would refuse new requests
 	}
 	if err := r.client.ExpireRequests(floors, r.getTimeout()); err != nil {

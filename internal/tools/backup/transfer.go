@@ -25,6 +25,8 @@ type Options struct {
 	Concurrency int
 	// Timeout bounds each request to the cluster, with its retries.
 	Timeout time.Duration
+	// AllowsRepeatedRequests lets Restore accept a backup after which a retried mutation could run twice.
+	AllowsRepeatedRequests bool
 	// OnProgress is called, one call at a time, whenever a part of a phase is done. It may be nil.
 	OnProgress func(Progress)
 }

@@ -29,6 +29,7 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore LOCATION", Short: "Verify a backup, and write it to a new cluster on which no server has started"}
 	command.Annotations = map[string]string{newClusterAnnotation: ""}
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
+	allowsRepeatedRequests := command.Flags().Bool("allow-repeated-requests", false, "restore a backup of format version 1 that is under 24 hours old, although a retried mutation could then run twice")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
 		if *isVerifyOnly {
 			manifest, err := backup.Verify(command.Context(), location, options)
@@ -37,6 +38,7 @@ func newRestoreCommand() *cobra.Command {
 			}
 			return err
 		}
+		options.AllowsRepeatedRequests = *allowsRepeatedRequests
 		manifest, err := backup.Restore(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Restored %s.", describeBackup(manifest))

@@ -65,12 +65,7 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return describeFailure(err)
 			}
-			fmt.Fprintf(command.ErrOrStderr(), "Exported %s of %s at timestamp %d.\n",
-				english.Plural(summary.RowCount, "row", ""), english.Plural(summary.TableCount, "table", ""), summary.Timestamp)
-			if len(summary.RowsInDoubt) > 0 {
-				command.PrintErrf("The export leaves out the transactions whose outcome only an unavailable region knows. They write %s:\n%s\n",
-					english.Plural(len(summary.RowsInDoubt), "row", ""), strings.Join(summary.RowsInDoubt, "\n"))
-			}
+			command.PrintErrln(describeExport(summary))
 			return nil
 		},
 	}
@@ -80,7 +75,18 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&formatName, "format", "", "jsonl or csv (default: by the extension of --output, or else jsonl)")
 	command.Flags().BoolVar(&exporter.HasByteOrderMark, "bom", false, "start CSV with the byte order mark by which Excel recognizes UTF-8")
 	command.Flags().BoolVar(&files.allowsOverwrite, "force", false, "overwrite existing files")
+	command.Flags().BoolVar(&exporter.IsSalvage, "salvage", false, "omit the transactions whose outcome only an unavailable region knows, instead of failing")
 	return command
+}
+
+// describeExport names no timestamp if rows are in doubt, since the export may then be the state at none.
+func describeExport(summary transfer.ExportSummary) string {
+	contents := english.Plural(summary.RowCount, "row", "") + " of " + english.Plural(summary.TableCount, "table", "")
+	if len(summary.RowsInDoubt) == 0 {
+		return fmt.Sprintf("Exported %s at timestamp %d.", contents, summary.Timestamp)
+	}
+	return fmt.Sprintf("Salvaged %s, which may be inconsistent.\nThe export leaves out the transactions whose outcome only an unavailable region knows. They write %s:\n%s",
+		contents, english.Plural(len(summary.RowsInDoubt), "row", ""), strings.Join(summary.RowsInDoubt, "\n"))
 }
 
 // pendingFiles get their names only when all are complete, so a failed export leaves nothing that

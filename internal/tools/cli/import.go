@@ -24,6 +24,7 @@ func newImportCommand() *cobra.Command {
 		flags                             targetFlags
 		importer                          transfer.Importer
 		template                          transfer.Source
+		expectedRowCount                  uint
 		formatName                        string
 		accepted                          []string
 		isMerge, isReplace, erasesOmitted bool
@@ -50,6 +51,9 @@ func newImportCommand() *cobra.Command {
 				importer.Mode = bulk.Replace
 			case isMerge:
 				importer.Mode = bulk.Merge
+			}
+			if command.Flags().Changed("expect-rows") {
+				importer.ExpectedRowCount = &expectedRowCount
 			}
 			for _, name := range accepted {
 				template.Accepted = append(template.Accepted, transfer.Ambiguity(name))
@@ -80,6 +84,9 @@ func newImportCommand() *cobra.Command {
 			var text strings.Builder // one write, since SIGPIPE would end the process at the next if the reader wants only one line
 			for index, summary := range summaries {
 				printImportSummary(&text, sources[index], summary, &importer)
+				if summary.UnterminatedRow != "" {
+					command.PrintErrf("%s has no final line end, so check that its last row is complete: %s\n", sources[index].Name, summary.UnterminatedRow)
+				}
 			}
 			fmt.Fprint(command.OutOrStdout(), text.String())
 			if err := importer.Finish(command.Context(), sources); err != nil { // after a failure status, a script would import the rows a second time
@@ -101,6 +108,7 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&erasesOmitted, "erase-omitted", false, "let --replace erase the fields that the file omits")
 	command.Flags().BoolVar(&importer.ShouldResume, "resume", false, "skip the rows that an earlier import of the same file has written, although they have changed since")
 	command.Flags().BoolVar(&importer.ShouldRestart, "restart", false, "import every row, although an earlier import of the same file has written some or all")
+	command.Flags().UintVar(&expectedRowCount, "expect-rows", 0, "import nothing unless the files have this number of rows together")
 	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
 	return command
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -192,4 +193,42 @@ $ readset import --merge --replace loads.csv
 readset: pass either --merge or --replace
 $ readset import --accept everything loads.csv
 readset: --accept must be one of [headers totals multiline], got "everything"`)
+}
+
+func TestImportRefusesAnUnexpectedRowCount(t *testing.T) {
+	importAndClaim(t, func() {})
+	writeFiles(t, map[string]string{"a.csv": "id,status\n2,open\n3,op", "b.jsonl": `{"id":4,"status":"open"}`})
+	requireTranscript(t, "", `
+$ readset import --table loads --expect-rows 3 a.csv
+…nothing was imported, because --expect-rows is 3 and the input has 2 rows
+$ readset import --table loads --expect-rows 0 b.jsonl
+…nothing was imported, because --expect-rows is 0 and the input has 1 row
+$ readset import --table loads --expect-rows 3 a.csv b.jsonl
+…a.csv: 2 rows imported into loads: 2 new…b.jsonl: 1 row imported into loads: 1 new…
+$ readset import --table loads --expect-rows 3 a.csv b.jsonl
+…2 unchanged…1 unchanged.`)
+}
+
+func TestImportPrintsTheLastRowOfCSVWithoutAFinalLineEnd(t *testing.T) {
+	importAndClaim(t, func() {})
+	encodeUTF16 := func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	const notice = `loads.csv has no final line end, so check that its last row is complete: {"id":3,"status":"op"}` + "\n"
+	for content, expected := range map[string]string{
+		"id,status\n2,open\n3,op":          notice,
+		encodeUTF16("id,status\n3,op"):     notice,
+		"id,status\n3,open\n":              "",
+		"id,status\r\n3,é\r\n":             "",
+		"id,status\n3,é\n":                 "",
+		encodeUTF16("id,status\n3,open\n"): "",
+		"id,status":                        "",
+	} {
+		writeFiles(t, map[string]string{"loads.csv": content})
+		var output, errorOutput strings.Builder
+		root := NewRootCommand(Options{})
+		root.SetArgs([]string{"import", "--dry-run", "loads.csv"})
+		root.SetOut(&output)
+		root.SetErr(&errorOutput)
+		require.NoError(t, root.ExecuteContext(t.Context()), content)
+		require.Equal(t, expected, regexp.MustCompile("Checking .*\n").ReplaceAllString(errorOutput.String(), ""), content)
+	}
 }

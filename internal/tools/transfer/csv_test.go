@@ -14,7 +14,6 @@ import (
 
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func defineTable(t require.TestingT, fields string) *schema.TableDefinition {
@@ -228,15 +227,6 @@ func TestIgnoredColumnDropsNoFieldOfAnotherCase(t *testing.T) {
 		rows, err := readRows(defineTable(t, textFields), Source{IgnoredColumns: []string{"Note"}}, content)
 		require.Contains(t, fmt.Sprint(rows, err), expected, content)
 	}
-}
-
-func TestKnownIssueTruncatedCSVIsImported(t *testing.T) {
-	const content = "id,miles\na,1300\nb,990\n"
-	var violation error
-	if rows, err := readRows(defineTable(t, textFields), Source{}, strings.TrimSuffix(content, "90\n")); err == nil {
-		violation = fmt.Errorf("a file that is cut inside its last cell gives the rows %s", rows)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestExportMarksNumbersThatASpreadsheetAlters(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -39,6 +40,15 @@ func (s *Source) openText() (*bufio.Reader, error) {
 		text = transform.NewReader(text, strictDecoder{encoding.NewDecoder(), replacement})
 	}
 	return bufio.NewReaderSize(text, maxHeaderBytes), nil
+}
+
+// hasFinalLineEnd requires an encoding that openText has accepted.
+func (s *Source) hasFinalLineEnd() bool {
+	const maxLineEndBytes = 2 // in UTF-16
+	name, _ := s.findEncoding()
+	encoding, _ := htmlindex.Get(name)
+	suffix, _ := io.ReadAll(encoding.NewDecoder().Reader(s.openBytes(max(0, s.Content.Size()-maxLineEndBytes))))
+	return bytes.HasSuffix(suffix, []byte("\n")) || bytes.HasSuffix(suffix, []byte("\r"))
 }
 
 // newEncodingError describes text from openText that is not valid UTF-8.

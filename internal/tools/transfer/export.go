@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -25,6 +26,8 @@ type Exporter struct {
 	Format Format
 	// HasByteOrderMark starts a CSV file with the mark by which Excel recognizes UTF-8.
 	HasByteOrderMark bool
+	// IsSalvage omits the transactions whose outcome only an unavailable region knows. Otherwise they fail the export.
+	IsSalvage bool
 	// OpenOutput returns the destination of a table.
 	OpenOutput func(tableName string) (io.Writer, error)
 	// Report is called every batchRowCount rows.
@@ -40,7 +43,8 @@ type ExportSummary struct {
 
 // Export writes the tables, or all tables if none is named. After an error the outputs are partial.
 func (e *Exporter) Export(ctx context.Context, tableNames []string) (summary ExportSummary, err error) {
-	body, err := e.Send(ctx, http.MethodGet, bulk.ExportPath+"?"+url.Values{"table": tableNames}.Encode(), nil)
+	parameters := url.Values{"table": tableNames, "salvage": {strconv.FormatBool(e.IsSalvage)}}
+	body, err := e.Send(ctx, http.MethodGet, bulk.ExportPath+"?"+parameters.Encode(), nil)
 	if err != nil {
 		return summary, err
 	}

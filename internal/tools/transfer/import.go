@@ -47,6 +47,8 @@ type Importer struct {
 	Mode bulk.Mode
 	// IsDryRun stops after the check.
 	IsDryRun bool
+	// ExpectedRowCount, unless nil, is the number of rows that the sources must have together.
+	ExpectedRowCount *uint
 	// ShouldResume skips the rows of an interrupted import even if it seems undone. ShouldRestart skips none.
 	ShouldResume, ShouldRestart bool
 	// Report is called after each batch, by one goroutine at a time.
@@ -58,6 +60,8 @@ type ImportSummary struct {
 	bulk.ImportResult
 	// TitleLineCount is the number of lines above the header, which were not imported.
 	TitleLineCount int
+	// UnterminatedRow is the last row, as JSON, of a CSV file without a final line end. Its last cell may have been cut.
+	UnterminatedRow string
 }
 
 // CountRows returns the number of rows in the source.
@@ -106,6 +110,9 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	if problemCount > 0 {
 		return nil, fmt.Errorf("nothing was imported, because of %s:\n%s", english.Plural(problemCount, "error", ""), strings.Join(report, "\n"))
 	}
+	if err := i.checkRowCount(summaries); err != nil {
+		return nil, err
+	}
 	if i.IsDryRun {
 		return summaries, nil
 	}
@@ -139,6 +146,17 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		summaries[index] = write.summary
 	}
 	return summaries, nil
+}
+
+func (i *Importer) checkRowCount(summaries []ImportSummary) error {
+	rowCount := 0
+	for _, summary := range summaries {
+		rowCount += summary.CountRows()
+	}
+	if i.ExpectedRowCount == nil || uint(rowCount) == *i.ExpectedRowCount {
+		return nil
+	}
+	return fmt.Errorf("nothing was imported, because --expect-rows is %d and the input has %s", *i.ExpectedRowCount, english.Plural(rowCount, "row", ""))
 }
 
 // Finish marks a successful Import as finished, and removes its progress. The caller reports the success first: an import

@@ -39,6 +39,7 @@ type importPass struct {
 	request        bulk.ImportRequest // without Part
 	ids            table.IDSequence
 	lastLineNumber int
+	lastRow        []byte        // as JSON
 	epoch          atomic.Uint64 // the last bulk.ImportResult.RequiredEpoch
 	problems       problemLog
 
@@ -80,7 +81,8 @@ func (p *importPass) run(ctx context.Context) error {
 		return p.addProblems(newProblem(0, "%v", err))
 	}
 	p.request = bulk.ImportRequest{Run: p.source.run, Mode: p.Mode, IsDryRun: p.isCheck()}
-	if reader, isCSV := rows.(*csvReader); isCSV {
+	reader, isCSV := rows.(*csvReader)
+	if isCSV {
 		p.summary.TitleLineCount, p.lastLineNumber, p.request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
 	}
 	p.ids = table.NewIDSequence(p.source.run.KeyTime, p.source.contentDigest)
@@ -96,10 +98,13 @@ func (p *importPass) run(ctx context.Context) error {
 	if requestErr := requests.Wait(); requestErr != nil {
 		return requestErr
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
+	if !errors.Is(err, io.EOF) {
+		return errors.Join(err, ctx.Err())
 	}
-	return errors.Join(err, ctx.Err())
+	if isCSV && !p.source.hasFinalLineEnd() {
+		p.summary.UnterminatedRow = string(p.lastRow)
+	}
+	return nil
 }
 
 // readBatch returns the next rows that have no problem, and io.EOF with the last of them.
@@ -127,6 +132,7 @@ func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch,
 				return batch{}, err
 			}
 			if len(next.lines)-start <= maxLineBytes {
+				p.lastRow = next.lines[start:]
 				next.lines, next.lineNumbers = append(next.lines, '\n'), append(next.lineNumbers, current.lineNumber)
 				continue
 			}
