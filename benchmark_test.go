@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
@@ -93,7 +94,8 @@ func runRepeatedly(b *testing.B, node *catalogtest.Node, name, arguments string)
 	require.NoError(b, err)
 	node.WaitForFeed(b)
 	snapshot := node.Cache.NewSnapshot()
-	call := &function.Call{Arguments: []byte(arguments), Snapshot: snapshot}
+	call := &function.Call{Arguments: []byte(arguments), Snapshot: snapshot, Coroutine: &coroutine.Runner{}}
+	defer call.Coroutine.Close()
 	run := func() {
 		snapshot.Begin(cache.Options{At: at, Timeout: catalogtest.Timeout})
 		if outcome, err := callee.Run(call); err != nil || outcome.Thrown != nil {

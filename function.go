@@ -130,16 +130,38 @@ func (f *boundFunction) CanonicalizeLegacyArguments(arguments []byte) ([]byte, e
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 	current := startRun(f.program, call, f.kind)
 	defer current.release()
-	result, thrown := f.invokeAndRecover(current, call.Arguments)
+	if current.invoke == nil {
+		current.invoke = current.invokeAndRecover
+	}
+	current.callee = f
+	call.Coroutine.Call(current.invoke)
+	result, thrown := current.result, current.thrown
+	current.callee, current.result, current.thrown = nil, nil, nil
 	return current.session.Finish(result, thrown)
 }
 
-func (f *boundFunction) invokeAndRecover(current *run, arguments []byte) (result []byte, thrown *function.Error) {
+// invocation passes a function and its outcome between a run's task and its coroutine, without an allocation.
+type invocation struct {
+	invoke func() // run.invokeAndRecover
+	callee *boundFunction
+	result []byte
+	thrown *function.Error
+}
+
+func (r *run) invokeAndRecover() {
+	hasReturned := false
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			thrown = newOpaqueError(fmt.Sprintf("panic: %v\n%s", recovered, debug.Stack()))
+			r.thrown = newOpaqueError(fmt.Sprintf("panic: %v\n%s", recovered, debug.Stack()))
+		} else if !hasReturned {
+			r.thrown = newOpaqueError(fmt.Sprintf("the function called runtime.Goexit\n%s", debug.Stack()))
 		}
 	}()
+	r.result, r.thrown = r.callee.invokeAndEncode(r, r.call.Arguments)
+	hasReturned = true
+}
+
+func (f *boundFunction) invokeAndEncode(current *run, arguments []byte) (result []byte, thrown *function.Error) {
 	encoded, err := f.invoke(current, arguments, current.resultBuffer[:0])
 	if current.session.Err() != nil {
 		return nil, nil // Finish returns it

@@ -222,6 +222,7 @@ func TestOnlyApplicationErrorsReachTheCaller(t *testing.T) {
 	for name, fail := range map[string]func() (any, error){
 		"error":    func() (any, error) { return nil, errors.New("secret") },
 		"panic":    func() (any, error) { panic("secret") },
+		"goexit":   func() (any, error) { runtime.Goexit(); return true, nil },
 		"retained": func() (any, error) { return f.stops.Get(retained, "t", 0) },
 		"cycle": func() (any, error) {
 			node := &cycle{}

@@ -14,6 +14,7 @@ const maxPooledBufferBytes = 1 << 20
 
 // run is the state of one run of a function. Runs are pooled for the sake of their buffers.
 type run struct {
+	invocation
 	program  *program
 	kind     function.Kind
 	call     function.Call

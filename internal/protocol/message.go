@@ -76,6 +76,8 @@ type Request struct {
 	Sequence    *uint64 `json:"sequence,omitempty"`
 	Token       string  `json:"token,omitempty"`
 	DelayMillis uint64  `json:"delayMs,omitempty"`
+	// IsRequestIDGenerated means that the server made RequestID, for an HTTP request without one.
+	IsRequestIDGenerated bool `json:"-"`
 }
 
 // Response is a line from a server. The field order is the order on the wire.

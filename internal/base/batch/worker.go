@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/base/host"
 )
 
@@ -21,6 +22,8 @@ const (
 type Worker struct {
 	// Scratch belongs to the jobs, for memory that they reuse.
 	Scratch any
+	// Coroutine is for the jobs' calls of code that may end its goroutine.
+	Coroutine coroutine.Runner
 
 	pool      *Pool
 	wake      host.Signal
@@ -40,6 +43,7 @@ type Worker struct {
 }
 
 func (w *Worker) run() {
+	defer w.Coroutine.Close()
 	p := w.pool
 	for {
 		p.mutex.Lock()

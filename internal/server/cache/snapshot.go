@@ -346,6 +346,17 @@ func (s *Snapshot) awaitResolved(span kv.Span) bool {
 	return false
 }
 
+// IsUnchangedSince reports whether the feed shows that no key of readSet has changed between since and the snapshot.
+func (s *Snapshot) IsUnchangedSince(readSet ReadSet, since kv.Timestamp) bool {
+	for span := range readSet.Spans() {
+		if !s.awaitResolved(span) {
+			return false
+		}
+	}
+	change, _ := s.cache.FindChange(readSet, since)
+	return change.Timestamp == 0
+}
+
 func (s *Snapshot) runBlocking(wait func()) {
 	if blocker := s.options.Blocker; blocker != nil {
 		blocker.BeginBlocking()

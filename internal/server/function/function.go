@@ -5,6 +5,7 @@ package function
 import (
 	"time"
 
+	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -59,6 +60,8 @@ type Call struct {
 	WallClock     time.Time
 	Seed          [32]byte
 	ClaimObserver ClaimObserver // may be nil
+	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
+	Coroutine *coroutine.Runner
 }
 
 // ClaimObserver learns of the claims that a run reads before the run has ended.

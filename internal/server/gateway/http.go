@@ -187,11 +187,12 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 		RequestID *string `json:"requestId"`
 	}
 	g.serveCall(writer, request, principal, &body, func() *protocol.Request {
-		if body.RequestID == nil {
+		isGenerated := body.RequestID == nil
+		if isGenerated {
 			body.RequestID = new(protocol.NewRequestID())
 			writer.Header().Set(requestIDHeader, *body.RequestID)
 		}
-		return &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID}
+		return &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID, IsRequestIDGenerated: isGenerated}
 	})
 }
 
@@ -225,6 +226,8 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 	}
 	if response.Error != nil && response.Error.IsRetryable {
 		response.Error.RequestID = call.RequestID
+	} else if response.Error != nil {
+		writer.Header().Del(requestIDHeader) // the error is not stored under a generated id
 	}
 	writeResponse(writer, &response)
 }

@@ -28,6 +28,13 @@ func TestHTTPMutationTakesEffectOncePerRequestID(t *testing.T) {
 	require.GreaterOrEqual(t, query.Timestamp, first.Timestamp)
 }
 
+func TestFinalErrorOfAnHTTPMutationHasNoGeneratedRequestID(t *testing.T) {
+	response := startServer(t, newStore()).sendHTTP(http.MethodPost, "/v1/mutation", `{"function":"keys:missing"}`)
+	require.Equal(t, errorcode.NotFound, response.Error.Code)
+	require.Empty(t, response.header.Get(requestIDHeader))
+	require.Empty(t, response.Error.RequestID)
+}
+
 func TestHTTPErrors(t *testing.T) {
 	s := startServer(t, newStore())
 	s.write("thrower", `"throw"`)

@@ -165,12 +165,13 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		return
 	}
 	g.config.Executor.Start(mutation.Request{
-		Function:  request.Function,
-		Arguments: request.Arguments,
-		Identity:  principal.Identity,
-		IsAdmin:   principal.IsAdmin,
-		ID:        requestID,
-		Flow:      flow,
+		Function:      request.Function,
+		Arguments:     request.Arguments,
+		Identity:      principal.Identity,
+		IsAdmin:       principal.IsAdmin,
+		ID:            requestID,
+		IsIDGenerated: request.IsRequestIDGenerated,
+		Flow:          flow,
 	}, g.timeouts.Request, finish)
 }
 

@@ -1,9 +1,8 @@
 package mutation
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -11,11 +10,12 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
 
 // execution is one request of a client. Each attempt is a job of the Executor's pool. No
-// task waits for the commit of the first.
+// task waits for a commit.
 type execution struct {
 	invocation
 	member     member
@@ -57,53 +57,43 @@ func (e *execution) RunJob(w *batch.Worker) {
 		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load())
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
-	if e.permit = w.AcquirePermit(); needsFreshStamp {
+	e.permit = w.AcquirePermit()
+	if needsFreshStamp {
 		t.restartMember(&e.member)
-		return
-	}
-	if err = e.prepareAttempt(w, x); err != nil {
-		t.host.Go(func() { x.retryUntilDone(err) })
-	} else if len(x.members) > 0 {
-		t.store.StartCommit(x.attempt, x.getTimeout(), e.receiveOutcome)
+	} else {
+		x.runAttempt(w)
 	}
 }
 
-// awaitAttempt charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
+// lateRunMargin is how long after the deadline a repeated run may still end with its final error, or commit its group.
+const lateRunMargin = time.Second
+
+// scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
 // since they must not wait for that caller's jobs. It waits for a worker only until the last deadline of the members.
-func (e *execution) awaitAttempt(x *transaction) error {
-	var err error
-	var isClaimed atomic.Bool // by the job, or by the timeout
+func (e *execution) scheduleRun(x *transaction) {
 	var class *functionClass
 	if e.callee != nil {
 		class = e.executor.getClass(e.request.Function)
 	}
-	done, isShared := x.host.NewSignal(), x.isShared()
-	job := batch.JobFunc(func(w *batch.Worker) {
-		if isClaimed.Load() || class != nil && !w.Enter(&class.Class) || isClaimed.Swap(true) {
-			return
-		}
-		defer done.Notify()
-		if x.needsAdmission && !isShared {
-			err = e.readmit(w, x)
-		}
-		if err == nil && x.getTimeout() <= 0 {
-			err = kv.ErrUnavailable
-		}
-		// Each commit during the wait for a worker would be a conflict, since a reservation does not last that long.
-		if recent := x.cache.GetRecentStamp(); recent.Timestamp > x.stamp.Timestamp {
-			x.stamp = recent
-		}
-		if err == nil {
-			err = e.prepareAttempt(w, x)
+	var isTaken atomic.Bool // by the job, or by the timer
+	timer := x.host.AfterFunc(max(x.getLastDeadline()-x.host.Now(), 0), func() {
+		if !isTaken.Swap(true) {
+			x.receiveOutcome(kv.CommitResult{}, kv.ErrUnavailable)
 		}
 	})
-	deadline := slices.MaxFunc(x.members, func(a, b *member) int { return cmp.Compare(a.deadline, b.deadline) }).deadline
-	// A first run is awaited however long it takes, or else no retry would get its final error either.
-	canAnswerEarly := e.hasRun
+	isShared := x.isShared()
+	needsAdmission := x.plan.needsAdmission && !isShared
+	job := batch.JobFunc(func(w *batch.Worker) {
+		if isTaken.Load() || class != nil && !w.Enter(&class.Class) || isTaken.Swap(true) {
+			return
+		}
+		timer.Stop()
+		e.runRetry(w, x, needsAdmission)
+	})
 	switch pool := e.executor.pool; {
 	case isShared:
 		pool.AddTo(&batch.Flow{IsCaller: true}, job)
-	case x.needsAdmission:
+	case needsAdmission:
 		pool.AddTo(e.request.Flow, job)
 	default:
 		if pool.GetDebt(e.request.Flow) > 0 {
@@ -111,23 +101,44 @@ func (e *execution) awaitAttempt(x *transaction) error {
 		}
 		pool.AddAdmitted(e.request.Flow, job)
 	}
-	isDoneBy := func(endTime time.Duration) bool {
-		timeout := endTime - x.host.Now()
-		return timeout > 0 && done.Wait(timeout)
-	}
-	switch {
-	case isDoneBy(deadline):
-		return err
-	case !isClaimed.Swap(true):
-		return kv.ErrUnavailable
-	case isDoneBy(deadline + minRefusalTimeout): // for the final error of a run that ends about now
-		return err
-	case canAnswerEarly:
-		e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown)
-	}
-	done.Wait(host.Forever)
-	return cmp.Or(err, kv.ErrUnavailable)
 }
+
+func (e *execution) runRetry(w *batch.Worker, x *transaction, needsAdmission bool) {
+	t := e.executor.transactor
+	remaining := x.getLastDeadline() - t.host.Now()
+	switch {
+	case needsAdmission && w.IsOverdue():
+		x.receiveOutcome(kv.CommitResult{}, newOverloadError(w.GetWaitTime()))
+		return
+	case remaining <= 0:
+		x.receiveOutcome(kv.CommitResult{}, kv.ErrUnavailable)
+		return
+	case needsAdmission:
+		e.permit.Release(false)
+		e.permit = w.AcquirePermit()
+	}
+	// Each commit during the wait for a worker would be a conflict, since a reservation does not last that long.
+	if recent := t.cache.GetRecentStamp(); recent.Timestamp > x.stamp.Timestamp {
+		x.stamp = recent
+	}
+	if e.hasRun { // a first run is awaited however long it takes, or else no retry would get its final error either
+		defer t.host.AfterFunc(remaining+lateRunMargin, e.answerOutcomeUnknown).Stop()
+	}
+	x.runAttempt(w)
+	t.store.Flush() // before the worker's next job, since a reservation or a queue may wait for this commit
+}
+
+// observeFailure releases the permit of a run that was abandoned at a stalled key.
+func (e *execution) observeFailure(failure attemptFailure) {
+	if _, isStalled := errors.AsType[*cache.StalledError](failure.err); isStalled {
+		e.permit.Release(false)
+		e.permit = batch.Permit{}
+	} else if failure.isConfirmation {
+		e.preferFreshStarts()
+	}
+}
+
+func (e *execution) answerOutcomeUnknown() { e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown) }
 
 // groupAnswerDelay lets a wait that ends at the deadline answer first, since it knows that nothing has committed.
 // It also covers the run and the commit of a group that started just before the deadline.
@@ -136,44 +147,29 @@ const groupAnswerDelay = 100 * time.Millisecond
 // setGrouped answers the caller at the deadline, since a group does not shorten its waits for one member.
 func (e *execution) setGrouped(isGrouped bool) {
 	if h := e.executor.transactor.host; isGrouped && e.groupTimer == nil {
-		e.groupTimer = h.AfterFunc(max(e.member.deadline-h.Now(), 0)+groupAnswerDelay, func() { e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown) })
+		e.groupTimer = h.AfterFunc(max(e.member.deadline-h.Now(), 0)+groupAnswerDelay, e.answerOutcomeUnknown)
 	} else if !isGrouped && e.groupTimer != nil {
 		e.groupTimer.Stop()
 		e.groupTimer = nil
 	}
 }
 
-func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
-	x := &e.first
-	if err = x.recordOutcome(result, err); err != nil {
-		x.host.Go(func() { x.retryUntilDone(err) })
-	} else {
-		x.transferKeys()
-	}
-}
-
-func (e *execution) handleCommit(timestamp kv.Timestamp) {
-	e.finish(Reply{e.record.value, e.record.failure, timestamp}, nil)
-}
+func (e *execution) handleCommit(timestamp kv.Timestamp) { e.finish(e.record.toReply(timestamp)) }
 
 func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
 	e.executor.transactor.metrics.duplicates.Inc()
 	stored, err := decodeRecord(committed.Reply)
-	if err == nil && stored.fingerprint != e.record.fingerprint {
-		err = function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
-	} else if stored.isRefusal {
-		err = stored.failure
+	switch {
+	case err != nil:
+		e.handleFailure(err)
+	case stored.fingerprint != e.record.fingerprint:
+		e.handleFailure(function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID))
+	default:
+		e.finish(stored.toReply(committed.Timestamp))
 	}
-	e.finish(Reply{stored.value, stored.failure, committed.Timestamp}, err)
 }
 
-func (e *execution) handleFailure(err error) {
-	if refusal := findRefusal(err); refusal != nil {
-		e.executor.transactor.host.Go(func() { e.commitRefusal(refusal) })
-	} else {
-		e.finish(Reply{}, err)
-	}
-}
+func (e *execution) handleFailure(err error) { e.finish(Reply{}, err) }
 
 func (e *execution) finish(reply Reply, err error) {
 	e.permit.Release(err == nil)

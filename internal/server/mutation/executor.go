@@ -26,7 +26,7 @@ const (
 	MaxClockSkew = 24 * time.Hour
 )
 
-// Request is one call of a mutation. Every retry must repeat all its fields but Flow and Identity, in which
+// Request is one call of a mutation. Every retry must repeat all its fields but Flow, IsIDGenerated and Identity, in which
 // only the claims "iss" and "sub" must stay the same.
 type Request struct {
 	Function  string
@@ -34,6 +34,9 @@ type Request struct {
 	Identity  function.Identity
 	IsAdmin   bool      // permits internal functions
 	ID        uuid.UUID // version 7
+	// IsIDGenerated means that this server made ID, and will not tell it to the caller together with a final error. Such an
+	// error is then not stored.
+	IsIDGenerated bool
 	// Flow is the caller's, and holds new work. The callers without one share a flow.
 	Flow *batch.Flow
 }
@@ -62,7 +65,7 @@ func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.P
 // functionClass is the state of one function.
 type functionClass struct {
 	batch.Class
-	// freshUntil is the time until which requests start at a fresh stamp; see confirmRefusal.
+	// freshUntil is the time until which requests start at a fresh stamp; see preferFreshStarts.
 	freshUntil atomic.Int64
 }
 
@@ -162,18 +165,18 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 	return nil
 }
 
-func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
 	if err := i.resolveFunction(at); err != nil {
 		return nil, nil, err
 	}
-	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed}
+	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine}
 	i.hasRun = true
 	outcome, err := i.callee.Run(&call)
 	if err != nil {
 		return nil, nil, err
 	}
-	i.record.value, i.record.failure = outcome.Value, outcome.Thrown
+	i.record.value, i.record.failure, i.record.isRefusal = outcome.Value, outcome.Thrown, false
 	reply := i.record.encode()
 	if len(reply) > MaxReplyBytes {
 		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)

@@ -31,7 +31,7 @@ import (
 const (
 	modelTimeout = 6 * time.Second
 	// maxOverrun is how long a call may outlast its timeout: a run that ends about then, and the commit of its refusal.
-	maxOverrun = minRefusalTimeout
+	maxOverrun = minConfirmationTimeout
 )
 
 // remoteSpan is the region that stalls.
@@ -245,6 +245,10 @@ func (m *model) commit(transaction *kv.Transaction) (result kv.CommitResult, err
 		for index, request := range transaction.Requests {
 			committed := m.requests[request.Hash]
 			assert.Zero(m.t, committed.timestamp, "a group has one request twice")
+			if stored, _ := decodeRecord(request.Reply); stored.isRefusal {
+				assert.Empty(m.t, transaction.Writes)
+				continue
+			}
 			committed.timestamp, committed.catalogVersion = result.Timestamp-kv.Timestamp(count-1-index), transaction.Snapshot.CatalogVersion
 		}
 	}

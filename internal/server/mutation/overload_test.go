@@ -312,7 +312,7 @@ func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
 
 func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
 	// After a first run above maxGroupRunTime the retry is no group, and may still end with a final error.
-	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout + groupAnswerDelay, 2 * maxGroupRunTime: testTimeout + minRefusalTimeout} {
+	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout + groupAnswerDelay, 2 * maxGroupRunTime: testTimeout + lateRunMargin} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			var runCount atomic.Int64
 			f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {

@@ -36,7 +36,7 @@ type queueState struct {
 // canQueue reports whether the only member of x would not delay a group.
 func (x *transaction) canQueue() bool {
 	attempt := x.attempt
-	if x.members[0].isAlone || x.runTime > maxGroupRunTime || attempt == nil ||
+	if x.members[0].isBatchingDisabled || x.runTime > maxGroupRunTime || attempt == nil ||
 		len(attempt.Reads)+len(attempt.Writes) > maxQueuedKeyCount || attempt.GetByteCount() > maxQueuedBytes {
 		return false
 	}
@@ -50,7 +50,7 @@ func (x *transaction) canQueue() bool {
 // acquireKeysOrWait makes x the owner of the free keys that its attempt writes. If x is no group and a key that it needs
 // has another owner, its member waits for that one instead.
 func (x *transaction) acquireKeysOrWait() {
-	if x.isDivided || !x.isGroup && !x.canQueue() {
+	if x.isPart() || !x.isGroup() && !x.canQueue() {
 		x.transferKeys()
 		return
 	}
@@ -58,7 +58,7 @@ func (x *transaction) acquireKeysOrWait() {
 	q := &x.queues
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !x.isGroup {
+	if !x.isGroup() {
 		if owner := x.findOwner(x.attempt, written); owner != nil {
 			x.members[0].soloAttempt = x.attempt
 			owner.addWaiters(x.members)
@@ -75,7 +75,7 @@ func (x *transaction) acquireKeysOrWait() {
 // attempt, and reports whether there is one. It follows a refused reservation: while the parts of a group wait for each other
 // in storage, they would time out and divide until each member is alone, and conflicts with all others.
 func (x *transaction) mergeIntoOwner(attempt *kv.Transaction) bool {
-	if !x.isGroup && !x.isDivided {
+	if x.mode == modeSolo {
 		return false
 	}
 	written := hashWrittenKeys(attempt)
@@ -85,7 +85,6 @@ func (x *transaction) mergeIntoOwner(attempt *kv.Transaction) bool {
 	if owner == nil {
 		return false
 	}
-	x.members[0].isAlone = false
 	owner.addWaiters(slices.Concat(x.members, x.waiters))
 	x.members, x.waiters = nil, nil
 	x.releaseKeys()
@@ -179,10 +178,10 @@ func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended boo
 	})
 	x.waiters, x.isTimed = nil, false
 	for part := range slices.Chunk(waiters, getPartSize(len(waiters), count)) {
-		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, isGroup: true, isContended: isContended, stamp: stamp}
+		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, retryState: retryState{mode: modeGroup, isContended: isContended}, stamp: stamp}
 		successor.acquireKeys(keys)
 		successor.addWaiters(part[1:])
-		x.host.Go(func() { successor.runAfter(retryQueued) })
+		x.host.Go(func() { successor.scheduleAttempt(attemptPlan{}) })
 		keys = nil
 	}
 }

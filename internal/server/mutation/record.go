@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -23,6 +24,14 @@ type record struct {
 	value       []byte
 	failure     *function.Error // thrown, unless isRefusal
 	isRefusal   bool
+}
+
+// toReply returns a refusal as an error.
+func (r *record) toReply(timestamp kv.Timestamp) (Reply, error) {
+	if r.isRefusal {
+		return Reply{}, r.failure
+	}
+	return Reply{r.value, r.failure, timestamp}, nil
 }
 
 // storedError omits function.Error.Detail, which may be large and is only for the log.

@@ -10,12 +10,13 @@ import (
 	"github.com/readset/readset/internal/server/value"
 )
 
-// A refusal is an error that is neither retryable nor thrown, such as a timeout or a missing function. It commits like a reply:
-// the validation of its reads shows that old data did not cause it, and its record excludes every other attempt of the request.
+// A refusal is an error that is neither retryable nor thrown, such as a timeout or a missing function. It is confirmed by a commit,
+// like a reply: the validation of its reads shows that old data did not cause it, and its record excludes every other attempt of the
+// request. A request whose id no client knows has no other attempt, so its refusal or thrown error is validated without a commit.
 
 const (
-	// minRefusalTimeout is for the commit of a refusal, after a run that used up the request's timeout.
-	minRefusalTimeout = time.Second
+	// minConfirmationTimeout is for the confirmation of an error, after a run that used up the request's timeout.
+	minConfirmationTimeout = time.Second
 	// freshStartPeriod outlasts the delay of a client's retry.
 	freshStartPeriod = time.Minute
 	// maxRefusalMessageBytes bounds the stored message, which may quote the request.
@@ -30,56 +31,75 @@ func findRefusal(err error) *function.Error {
 	return nil
 }
 
-// newRefusedAttempt returns the snapshot and the reads that the refusal of the only member depends on, or nil if
-// only a run at a fresh stamp can confirm it.
-func (x *transaction) newRefusedAttempt(snapshot *cache.Snapshot) *kv.Transaction {
-	attempt := &kv.Transaction{Snapshot: x.stamp, Priority: x.members[0].priority}
+// errUnconfirmed means that only a run at a fresh stamp can confirm the error of a run.
+var errUnconfirmed = errors.New("old data may have caused the error of the run")
+
+// buildRefusal returns the attempt that confirms the refusal of the only member. runError wraps refusal.
+func (x *transaction) buildRefusal(refusal *function.Error, runError error, snapshot *cache.Snapshot) (*kv.Transaction, error) {
+	only := x.members[0]
+	only.request.Reply = only.encodeRefusal(refusal)
+	if only.request.Reply == nil {
+		return nil, runError
+	}
+	x.isConfirmation = true
+	attempt := &kv.Transaction{Snapshot: x.stamp, Priority: only.priority, Requests: []kv.Request{only.request}}
 	if x.isStampFresh {
-		return attempt // it writes nothing, so it is serialized at its snapshot
+		return attempt, nil // it writes nothing, so it is serialized at its snapshot
 	}
-	if attempt.Reads = collectReads(snapshot); snapshot.Err() != nil || attempt.GetByteCount() > kv.MaxTransactionBytes-MaxReplyBytes {
-		return nil
+	attempt.Reads = collectReads(snapshot)
+	if snapshot.Err() != nil || attempt.GetByteCount() > kv.MaxTransactionBytes {
+		return nil, errUnconfirmed
 	}
-	return attempt
+	return attempt, nil
 }
 
-// commitRefusal blocks. It ends the execution with refusal or the reply of an earlier attempt, or restarts it at a fresh stamp.
-func (e *execution) commitRefusal(refusal *function.Error) {
-	t, m := e.executor.transactor, &e.member
-	attempt := m.refusedAttempt
-	if attempt == nil {
-		e.confirmRefusal()
-		return
+// needsRecord reports whether another attempt of the only member may have committed, or may follow.
+func (x *transaction) needsRecord() bool {
+	return x.members[0].isOutcomeUnknown || x.members[0].needsRecord()
+}
+
+// validateAttempt stands in for the commit of an attempt that has nothing to store. It returns a timestamp, issued after the
+// request arrived, at which the attempt's reads are unchanged. It blocks.
+func (x *transaction) validateAttempt() (kv.CommitResult, error) {
+	if x.isStampFresh {
+		return kv.CommitResult{Timestamp: x.stamp.Timestamp}, nil
 	}
+	timeout := max(x.getTimeout(), minConfirmationTimeout)
+	fresh, err := x.store.GetFreshStamp(timeout)
+	if err != nil {
+		return kv.CommitResult{}, err
+	}
+	snapshot := x.takeSnapshot()
+	defer x.returnSnapshot(snapshot)
+	snapshot.Begin(cache.Options{At: fresh, Timeout: timeout})
+	if fresh.CatalogVersion != x.stamp.CatalogVersion || !snapshot.IsUnchangedSince(x.unconfirmedReads, x.stamp.Timestamp) {
+		return kv.CommitResult{}, errUnconfirmed
+	}
+	return kv.CommitResult{Timestamp: fresh.Timestamp}, nil
+}
+
+func (e *execution) encodeRefusal(refusal *function.Error) []byte {
 	if e.callee == nil {
 		e.record.fingerprint = e.request.hashUnvalidatedCall()
 	}
-	stored := *refusal
-	stored.Message = stored.Message[:min(len(stored.Message), maxRefusalMessageBytes)]
-	m.request.Reply = (&record{fingerprint: e.record.fingerprint, failure: &stored, isRefusal: true}).encode()
-	attempt.Requests = []kv.Request{m.request}
-	result, err := t.store.Commit(attempt, max(m.deadline-t.host.Now(), minRefusalTimeout))
-	m.isOutcomeUnknown = m.isOutcomeUnknown || errors.Is(err, kv.ErrOutcomeUnknown)
-	switch {
-	case len(result.Duplicates) > 0:
-		e.handleDuplicate(result.Duplicates[0])
-	case err == nil:
-		e.finish(Reply{}, refusal)
-	case classifyRetry(err) != "" && t.host.Now() < m.deadline:
-		e.confirmRefusal()
-	default:
-		m.fail(err)
-	}
+	e.record.value, e.record.failure, e.record.isRefusal = nil, refusal, true
+	stored, truncated := e.record, *refusal
+	truncated.Message = truncated.Message[:min(len(truncated.Message), maxRefusalMessageBytes)]
+	stored.failure = &truncated
+	return stored.encode()
 }
 
-// confirmRefusal runs the request again at a fresh stamp. If that run has less time than the last took, it may end with a
-// retryable error, so the function's next requests, and with them the retry, need no confirmation.
-func (e *execution) confirmRefusal() {
-	t := e.executor.transactor
-	if now := t.host.Now(); e.callee != nil && now-e.startTime >= e.member.deadline-now {
+// needsRecord also holds once the caller has got a retryable error, which tells it the request's id.
+func (e *execution) needsRecord() bool {
+	return e.record.failure == nil || !e.request.IsIDGenerated || e.isAnswered.Load()
+}
+
+// preferFreshStarts follows a failed confirmation. If the run at a fresh stamp has less time than the last run took, it may end
+// with a retryable error, so the function's next requests, and with them the retry, start at a fresh stamp.
+func (e *execution) preferFreshStarts() {
+	if now := e.executor.transactor.host.Now(); e.callee != nil && now-e.startTime >= e.member.deadline-now {
 		e.executor.getClass(e.request.Function).freshUntil.Store(int64(now + freshStartPeriod))
 	}
-	t.restartMember(&e.member)
 }
 
 // hashUnvalidatedCall returns the fingerprint that the request has under any function that accepts its arguments.

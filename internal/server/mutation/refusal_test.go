@@ -155,3 +155,62 @@ func TestRefusalThatIsNotRecordedIsRetryable(t *testing.T) {
 		f.requireFailure(t, newRequest("missing", ""), errorcode.Unavailable)
 	})
 }
+
+func newRequestWithGeneratedID(name, key string) Request {
+	request := newRequest(name, key)
+	request.IsIDGenerated = true
+	return request
+}
+
+func TestErrorThatNoClientCanRetryIsNotStored(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		runCount := 0
+		f.addFailingMutation(func() { runCount++ })
+		f.writeValue("a", "cycle")
+		synctest.Wait()
+		f.requireFailure(t, newRequestWithGeneratedID("missing", ""), errorcode.NotFound)
+		f.requireFailure(t, newRequestWithGeneratedID("follow", ""), errorcode.FunctionTimeout)
+		require.Equal(t, 1, runCount)
+
+		before := f.store.GetNewestStamp()
+		reply, err := f.Execute(newRequestWithGeneratedID("claim", "a"), testTimeout)
+		require.NoError(t, err)
+		require.Equal(t, "taken", reply.Thrown.Message)
+		require.Greater(t, reply.Timestamp, before.Timestamp)
+		require.Zero(t, f.store.commitCount.Load())
+	})
+}
+
+func TestUnstoredErrorDoesNotComeFromReplacedData(t *testing.T) {
+	for _, isFeedPaused := range []bool{false, true} {
+		for name, oldValue := range map[string]string{"follow": "cycle", "claim": "claimed"} {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.addFailingMutation(func() {})
+				f.writeValue("a", oldValue)
+				synctest.Wait()
+				f.store.frozenStamp.Store(new(f.store.GetNewestStamp()))
+				if isFeedPaused {
+					f.store.PauseFeed()
+				}
+				f.writeValue("a", "")
+				reply, err := f.Execute(newRequestWithGeneratedID(name, "a"), testTimeout)
+				require.NoError(t, err)
+				require.Nil(t, reply.Thrown)
+			})
+		}
+	}
+}
+
+// The second run throws because of the first run's write.
+func TestErrorAfterAnUnknownOutcomeLooksForTheRecord(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			result, err := commit()
+			if number == 1 {
+				return kv.CommitResult{}, kv.ErrOutcomeUnknown
+			}
+			return result, err
+		}
+		f.requireValue(t, newRequestWithGeneratedID("claim", "a"), "true")
+	})
+}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -24,7 +24,7 @@ const (
 // a VM, so it is abandoned at a held key. It is also abandoned after cache.StallDelay at a key whose frontier has not reached its
 // snapshot, but only once, so that it finishes on a server whose feed lags. A group has a short timeout instead.
 func (x *transaction) newStallCheck(startTime time.Duration) func(kv.Span) bool {
-	if x.isGroup {
+	if x.isGroup() {
 		return nil
 	}
 	return func(key kv.Span) bool {
@@ -56,34 +56,29 @@ func (t *Transactor) IsBlocked(cause BlockedError) bool {
 	_, err := t.store.Reserve(probe, time.Millisecond, lockProbeTimeout)
 	_, isLocked := errors.AsType[*kv.LockedError](err)
 	if !isLocked {
-		_, _ = t.store.Reserve(probe, 0, 0) // or else it expires
+		t.endReservation(probe)
 	}
 	return isLocked
 }
 
-// awaitBlockedKey returns err, unless that names a key to wait for. It then waits without the transaction's keys.
-func (x *transaction) awaitBlockedKey(err error) error {
-	if stalled, isStalled := errors.AsType[*cache.StalledError](err); isStalled {
-		return x.awaitStalledKey(stalled)
+// abandonRun returns the error of a run that stopped at a stalled key.
+func (x *transaction) abandonRun(stalled *cache.StalledError, snapshot *cache.Snapshot) error {
+	if cause := (BlockedError{key: string(stalled.Span.Start)}); x.members[0].failsIfBlocked && x.IsBlocked(cause) {
+		return cause
 	}
-	if locked, isLocked := errors.AsType[*kv.LockedError](err); isLocked {
-		return x.awaitLockedKey(locked)
+	x.unconfirmedReads = nil
+	if !x.isStampFresh {
+		x.unconfirmedReads = slices.Clone(snapshot.GetReadSet())
 	}
-	return err
+	return stalled
 }
 
 // awaitStalledKey waits until storage serves the key at which the attempt was abandoned, or until the data that led there
 // turns out to be old. The next attempt has a fresh stamp, so that happens once.
 func (x *transaction) awaitStalledKey(stalled *cache.StalledError) error {
 	cause := BlockedError{key: string(stalled.Span.Start)}
-	if x.failsIfBlocked && x.IsBlocked(cause) {
-		return cause
-	}
-	x.hasStalled, x.needsAdmission = true, true
-	reads := x.unconfirmedReads
-	x.unconfirmedReads = nil
 	isOutdated := func() bool {
-		change, _ := x.cache.FindChange(reads, x.stamp.Timestamp)
+		change, _ := x.cache.FindChange(x.unconfirmedReads, x.stamp.Timestamp)
 		return change.Timestamp != 0
 	}
 	x.transferKeys()
@@ -100,22 +95,16 @@ func (x *transaction) awaitStalledKey(stalled *cache.StalledError) error {
 	return fmt.Errorf("%w: %s", kv.ErrUnavailable, stalled.Error())
 }
 
-// awaitLockedKey waits for the end of the lock at which a reservation was refused. A group is divided instead, since only
-// some members may need the key.
+func newLockedCause(locked *kv.LockedError) BlockedError {
+	return BlockedError{key: string(locked.Key), isReservationRefused: true}
+}
+
+// awaitLockedKey waits for the end of the lock at which a reservation was refused.
 func (x *transaction) awaitLockedKey(locked *kv.LockedError) error {
-	cause := BlockedError{key: string(locked.Key), isReservationRefused: true}
-	if x.failsIfBlocked {
-		return cause
-	}
-	if !x.isGroup {
-		x.transferKeys()
-		for delay, isBlocked := stallPollPeriod, true; isBlocked; delay = min(2*delay, maxLockPollPeriod) {
-			host.Sleep(x.host, min(delay, max(0, x.getTimeout())))
-			isBlocked = x.getTimeout() > 0 && x.IsBlocked(cause)
-		}
-		// All that waited for the key start anew, so that they form groups instead of reserving it one by one.
-		_, isTransactCall := x.members[0].operation.(*transactCall)
-		x.members[0].isAlone, x.isDivided, x.isContended, x.divisionTime, x.needsAdmission = isTransactCall, false, false, 0, true
+	x.transferKeys()
+	for delay, isBlocked := stallPollPeriod, true; isBlocked; delay = min(2*delay, maxLockPollPeriod) {
+		host.Sleep(x.host, min(delay, max(0, x.getTimeout())))
+		isBlocked = x.getTimeout() > 0 && x.IsBlocked(newLockedCause(locked))
 	}
 	return fmt.Errorf("%w: %s", kv.ErrUnavailable, locked.Error())
 }
@@ -127,25 +116,5 @@ func (t *Transactor) checkWrittenKeys(writes []kv.Pair) error {
 			return cause
 		}
 	}
-	return nil
-}
-
-// prepareAttempt is x.prepareAttempt, and releases the permit of an abandoned attempt.
-func (e *execution) prepareAttempt(w *batch.Worker, x *transaction) error {
-	err := x.prepareAttempt(w)
-	if _, isStalled := errors.AsType[*cache.StalledError](err); isStalled {
-		e.permit.Release(false)
-		e.permit = batch.Permit{}
-	}
-	return err
-}
-
-// readmit counts the next attempt as new work, since all that waited for a region are ready at once when it returns.
-func (e *execution) readmit(w *batch.Worker, x *transaction) error {
-	if x.needsAdmission = false; w.IsOverdue() {
-		return newOverloadError(w.GetWaitTime())
-	}
-	e.permit.Release(false)
-	e.permit = w.AcquirePermit()
 	return nil
 }

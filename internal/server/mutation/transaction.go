@@ -1,24 +1,15 @@
 package mutation
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
-)
-
-// A group takes no further member once it has reached one of these.
-const (
-	maxGroupCount   = 256
-	maxGroupBytes   = 1 << 20
-	maxGroupRunTime = 25 * time.Millisecond
 )
 
 // groupTimeout bounds each wait of a group for storage. One member may need a region that is down, and the others not.
@@ -27,10 +18,17 @@ const groupTimeout = 900 * time.Millisecond
 
 // operation is what a member executes. Exactly one of its handlers is called, which must not block.
 type operation interface {
-	// awaitAttempt calls x.prepareAttempt where the operation's code may run, and returns its error.
-	awaitAttempt(x *transaction) error
-	// runBody returns the writes of one run, and the reply to store with them.
-	runBody(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, reply []byte, err error)
+	// scheduleRun has x.runAttempt called where the operation's code may run, or else x.receiveOutcome with an error. It does not block.
+	scheduleRun(x *transaction)
+	// runBody returns the writes of one run, and the reply to store with them. worker is the argument of runAttempt.
+	runBody(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) (writes []kv.Pair, reply []byte, err error)
+	// encodeRefusal makes refusal the outcome of the last run, and returns the reply to store. If it returns nil, the refusal
+	// goes to handleFailure unconfirmed.
+	encodeRefusal(refusal *function.Error) (reply []byte)
+	// needsRecord returns false if the last run failed, and no client will retry the request.
+	needsRecord() bool
+	// observeFailure precedes the wait for another attempt of a transaction whose first member this is.
+	observeFailure(failure attemptFailure)
 	// setGrouped reports whether the next waits of the member are those of a group, which ignore its deadline.
 	setGrouped(isGrouped bool)
 	// handleCommit reports that the last run has committed.
@@ -46,12 +44,13 @@ type member struct {
 	request  kv.Request
 	priority kv.Priority
 	deadline time.Duration
-	// isAlone keeps it out of groups, and so on the task that runs its transaction.
-	isAlone          bool
+	// isBatchingDisabled keeps it out of queues and groups.
+	isBatchingDisabled bool
+	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
+	failsIfBlocked   bool
 	isOutcomeUnknown bool // some attempt may have committed it
 	failureCount     int
 	soloAttempt      *kv.Transaction // with which it joined a queue
-	refusedAttempt   *kv.Transaction // see newRefusedAttempt
 }
 
 // fail ends the member. Once the outcome of an attempt is unknown, no error may suggest that nothing was written.
@@ -62,193 +61,117 @@ func (m *member) fail(err error) {
 	m.handleFailure(err)
 }
 
-// transaction makes attempts until it has no members. One task at a time uses it.
+// transaction makes attempts until it has no members. It is a state machine, each of whose steps starts the next, perhaps on
+// another task, and must not use the transaction afterwards:
+//
+//	runAttempt       runs the members and starts their commit, or moves the only member to a queue
+//	receiveOutcome   ends the members that have committed, without blocking
+//	retryAfter       acts on decideRetry, on a task of its own
+//	scheduleAttempt  backs off, reserves the keys and chooses the snapshot of the next runAttempt
 type transaction struct {
 	*Transactor
 	queueState
+	retryState
 	members []*member
-	// isGroup means that it takes further members from its waiters.
-	isGroup bool
-	// isFull means that the next attempt takes no further members, each of which could be another duplicate.
-	isFull bool
-	// isDivided means that it is a part of a group that failed. It owns no keys, and so does not grow.
-	isDivided bool
-	// isContended means that other servers want its keys, so that each attempt needs a reservation.
-	isContended bool
+
+	// Of the next or current attempt:
+	plan  attemptPlan
+	stamp kv.Stamp // after the commit, of the commit
 	// isStampFresh means that stamp was issued after the transaction began.
-	isStampFresh bool
-	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
-	failsIfBlocked bool
-	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
-	hasWrongAssumption         bool
-	hasStalled, needsAdmission bool            // see stall.go
-	unconfirmedReads           cache.ReadSet   // of an attempt that was abandoned at a stamp which is not fresh
-	stamp                      kv.Stamp        // of the next attempt, or of the commit
-	attempt                    *kv.Transaction // the last
-	reservation                *kv.Transaction
-	reservedReads              kv.SpanSet    // of the attempt before the last reservation
-	runTime                    time.Duration // of the last attempt
-	commitStartTime            time.Duration
-	divisionTime               time.Duration // after which a failure divides the group; 0 before its first
+	isStampFresh   bool
+	isConfirmation bool // see attemptFailure
+	reservation    *kv.Transaction
+	reservedReads  kv.SpanSet // of the attempt before the last reservation
+
+	// Of the last run:
+	attempt          *kv.Transaction
+	unconfirmedReads cache.ReadSet // if it failed, or was abandoned at a stamp which is not fresh
+	runTime          time.Duration
+	commitStartTime  time.Duration
 }
 
 func (x *transaction) getTimeout() time.Duration {
-	if x.isGroup {
+	if x.isGroup() {
 		return groupTimeout
 	}
 	return x.members[0].deadline - x.host.Now()
 }
 
-// runAttempt returns nil if no member is left.
-func (x *transaction) runAttempt() error {
-	if err := x.members[0].awaitAttempt(x); err != nil || len(x.members) == 0 {
-		return err
-	}
-	var result kv.CommitResult
-	var err error
-	signal := x.host.NewSignal()
-	x.store.StartCommit(x.attempt, x.getTimeout(), func(doneResult kv.CommitResult, doneError error) {
-		result, err = doneResult, doneError
-		signal.Notify()
-	})
-	if x.isGroup {
-		x.releaseReservation() // on the keys that the attempt has left out
-	}
-	x.store.Flush()
-	signal.Wait(host.Forever)
-	return x.recordOutcome(result, err)
+func (x *transaction) getLastDeadline() time.Duration {
+	return slices.MaxFunc(x.members, func(a, b *member) int { return cmp.Compare(a.deadline, b.deadline) }).deadline
 }
 
-// prepareAttempt runs the members and sets x.attempt, unless it moves its only member to a queue. blocker may be nil.
-func (x *transaction) prepareAttempt(blocker cache.Blocker) (err error) {
-	startTime := x.host.Now()
-	snapshot := x.takeSnapshot()
-	defer func() {
-		if findRefusal(err) != nil && !x.isGroup {
-			x.members[0].refusedAttempt = x.newRefusedAttempt(snapshot)
-		}
-		if _, isStalled := errors.AsType[*cache.StalledError](err); isStalled && !x.isStampFresh {
-			x.unconfirmedReads = slices.Clone(snapshot.GetReadSet())
-		}
-		x.returnSnapshot(snapshot)
-	}()
-	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), Blocker: blocker, CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)})
-	if x.hasWrongAssumption && x.attempt != nil {
-		// A correct run may stop at the first key that exists, so an error or a limit of this read must not void it.
-		_ = snapshot.Prefetch(x.attempt.AbsentKeys)
-		snapshot.RestartWithoutAssumptions()
+// runAttempt is the only path to a commit. worker is nil outside a batch.Pool. The caller flushes the store.
+func (x *transaction) runAttempt(worker *batch.Worker) {
+	err := x.buildAttempt(worker)
+	if err == nil && len(x.members) > 0 {
+		err = x.admitAttempt()
 	}
-	attempt, err := x.runMembers(snapshot, startTime)
-	if errors.Is(err, cache.ErrWrongAssumption) && len(x.members) > 0 {
-		snapshot.RestartWithoutAssumptions()
-		attempt, err = x.runMembers(snapshot, startTime)
+	switch {
+	case len(x.members) == 0:
+		x.end()
+	case err != nil:
+		x.receiveOutcome(kv.CommitResult{}, err)
+	case x.isConfirmation && !x.needsRecord():
+		x.host.Go(func() { x.receiveOutcome(x.validateAttempt()) })
+	default:
+		x.startCommit()
 	}
-	if err != nil || len(x.members) == 0 {
-		return err
-	}
-	x.attempt, x.commitStartTime = attempt, x.host.Now()
-	x.runTime = x.commitStartTime - startTime
-	x.metrics.runSeconds.Observe(x.runTime.Seconds())
-	if byteCount := attempt.GetByteCount(); byteCount > kv.MaxTransactionBytes {
-		return function.NewError(errorcode.LimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", byteCount, kv.MaxTransactionBytes)
-	}
-	if x.getTimeout() <= 0 {
+}
+
+// admitAttempt returns an error unless x.attempt may commit now. It may move the only member to a queue instead.
+func (x *transaction) admitAttempt() error {
+	switch {
+	case x.isConfirmation: // which writes no key
+		x.releaseReservation()
+		x.transferKeys()
+	case x.getTimeout() <= 0 || x.commitStartTime >= x.getLastDeadline()+lateRunMargin:
 		return kv.ErrUnavailable
+	case x.members[0].failsIfBlocked:
+		return x.checkWrittenKeys(x.attempt.Writes)
+	default:
+		x.acquireKeysOrWait()
 	}
-	if x.failsIfBlocked {
-		return x.checkWrittenKeys(attempt.Writes)
-	}
-	x.acquireKeysOrWait()
 	return nil
 }
 
-// runMembers builds a new attempt, since storage may still hold the slices of the last.
-func (x *transaction) runMembers(snapshot *cache.Snapshot, startTime time.Duration) (*kv.Transaction, error) {
-	attempt := &kv.Transaction{Snapshot: x.stamp, Priority: x.members[0].priority}
-	var err error
-	if x.isGroup {
-		x.runGroup(attempt, snapshot, startTime)
-	} else {
-		attempt.Writes, err = x.members[0].appendRun(attempt, snapshot)
+func (x *transaction) startCommit() {
+	t, timeout := x.Transactor, x.getTimeout()
+	if x.isConfirmation {
+		timeout = max(timeout, minConfirmationTimeout)
+	}
+	var groupReservation *kv.Transaction
+	if x.isGroup() {
+		groupReservation, x.reservation = x.reservation, nil
+	}
+	t.store.StartCommit(x.attempt, timeout, x.receiveOutcome)
+	t.endReservation(groupReservation) // on the keys that the attempt has left out
+}
+
+// receiveOutcome does not block.
+func (x *transaction) receiveOutcome(result kv.CommitResult, err error) {
+	if err == nil {
+		err = x.endCommittedMembers(result)
 	}
 	if err == nil {
-		attempt.AbsentKeys = snapshot.TakeAssumptions(attempt.Writes)
+		x.end()
+	} else {
+		failure := err // so that only this path allocates it
+		x.host.Go(func() { x.retryAfter(failure) })
 	}
-	if err = cmp.Or(snapshot.CheckAssumptions(), err); err != nil {
-		return nil, err
-	}
-	attempt.Reads = collectReads(snapshot)
-	return attempt, nil
 }
 
-func collectReads(snapshot *cache.Snapshot) kv.SpanSet {
-	return kv.NewSpanSet(slices.Collect(slices.Clone(snapshot.GetReadSet()).Spans()))
-}
-
-// appendRun runs the member, adds its request to attempt, and returns its sorted writes.
-func (m *member) appendRun(attempt *kv.Transaction, snapshot function.Snapshot) ([]kv.Pair, error) {
-	writes, reply, err := m.runBody(snapshot, attempt.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	m.request.Reply = reply
-	attempt.Requests = append(attempt.Requests, m.request)
-	return sortWrites(writes), nil
-}
-
-// sortWrites keeps the last write of each key.
-func sortWrites(writes []kv.Pair) []kv.Pair {
-	compareKeys := func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) }
-	for index := 1; index < len(writes); index++ {
-		if compareKeys(writes[index-1], writes[index]) >= 0 {
-			writes = slices.Clone(writes)
-			slices.Reverse(writes)
-			slices.SortStableFunc(writes, compareKeys)
-			return slices.CompactFunc(writes, func(a, b kv.Pair) bool { return compareKeys(a, b) == 0 })
-		}
-	}
-	return writes
-}
-
-// runGroup lets each member see the writes of those before it.
-func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot, startTime time.Duration) {
-	view := newOverlay(snapshot)
-	canGrow := func() bool {
-		return !x.isFull && len(x.members) < maxGroupCount && x.host.Now()-startTime < maxGroupRunTime &&
-			view.byteCount+len(snapshot.GetReadSet()) < maxGroupBytes
-	}
-	for index := 0; index < len(x.members) || canGrow() && x.takeWaiter(); {
-		next := x.members[index]
-		if startTime >= next.deadline { // nothing else bounds the queue of a key that is overloaded
-			x.members = slices.Delete(x.members, index, index+1)
-			next.fail(kv.ErrConflict)
-			continue
-		}
-		next.setGrouped(true)
-		writes, err := next.appendRun(attempt, view)
-		switch {
-		case snapshot.Err() != nil:
-			return
-		case err != nil: // which may be due to writes that never commit
-			next.isAlone = true
-			x.members = slices.Delete(x.members, index, index+1)
-			x.restartMember(next)
-		default:
-			view.addWrites(writes, len(next.request.Reply))
-			index++
-		}
-	}
-	attempt.Writes = view.writes.Items()
+// end requires that no member is left. It does not block.
+func (x *transaction) end() {
+	x.releaseReservation()
+	x.transferKeys()
 }
 
 // errDuplicate means that an attempt did not commit because some of its members had.
 var errDuplicate = errors.New("another request of the group has committed before")
 
-// recordOutcome ends the members that have committed, and returns nil if those are all. It does not block.
-func (x *transaction) recordOutcome(result kv.CommitResult, err error) error {
-	if err != nil {
-		return err
-	}
+// endCommittedMembers returns nil if no member is left.
+func (x *transaction) endCommittedMembers(result kv.CommitResult) error {
 	if len(result.Duplicates) > 0 {
 		return x.removeDuplicates(result.Duplicates)
 	}

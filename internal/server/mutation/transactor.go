@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -73,8 +74,8 @@ func (t *Transactor) TryTransact(timeout time.Duration, body Body) (kv.Timestamp
 type Body = func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)
 
 func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked bool) (kv.Timestamp, error) {
-	call := &transactCall{body: body}
-	only := &member{operation: call, deadline: t.host.Now() + timeout, isAlone: true}
+	call := &transactCall{body: body, signal: t.host.NewSignal()}
+	only := &member{operation: call, deadline: t.host.Now() + timeout, isBatchingDisabled: true, failsIfBlocked: failsIfBlocked}
 	stamp, err := t.store.GetFreshStamp(timeout)
 	if err != nil {
 		return 0, err
@@ -82,8 +83,12 @@ func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked b
 	only.request.TimeMillis, only.priority = stamp.Timestamp/1000, t.newPriority()
 	binary.LittleEndian.PutUint64(only.request.Hash[:], t.host.Uint64())
 	binary.LittleEndian.PutUint64(only.request.Hash[8:], t.host.Uint64())
-	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp, failsIfBlocked: failsIfBlocked}
-	x.retryUntilDone(x.runAttempt())
+	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp}
+	for isDone := false; !isDone; isDone = call.isDone {
+		x.runAttempt(nil)
+		t.store.Flush()
+		call.signal.Wait(host.Forever)
+	}
 	// A run that sees the writes of such an attempt may fail for that reason, without reaching the request's record.
 	if remaining := only.deadline - t.host.Now(); errors.Is(call.err, kv.ErrOutcomeUnknown) && remaining > 0 {
 		if committed, _ := t.store.FindRequest(only.request, remaining); committed != nil {
@@ -93,25 +98,35 @@ func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked b
 	return call.timestamp, call.err
 }
 
-// transactCall is the operation of one call of Transact.
+// transactCall is the operation of one call of Transact. Its member never changes its transaction.
 type transactCall struct {
 	body      Body
+	signal    host.Signal // wakes the calling task for another run, or once isDone
+	isDone    bool
 	timestamp kv.Timestamp
 	err       error
 }
 
-func (*transactCall) awaitAttempt(x *transaction) error { return x.prepareAttempt(nil) }
+func (c *transactCall) scheduleRun(*transaction) { c.signal.Notify() }
 
-func (*transactCall) setGrouped(bool) {}
-
-func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *batch.Worker) ([]kv.Pair, []byte, error) {
 	writes, err := c.body(snapshot, at)
 	return writes, nil, err
 }
 
-func (c *transactCall) handleCommit(timestamp kv.Timestamp)        { c.timestamp = timestamp }
-func (c *transactCall) handleDuplicate(record kv.CommittedRequest) { c.timestamp = record.Timestamp }
-func (c *transactCall) handleFailure(err error)                    { c.err = err }
+func (*transactCall) encodeRefusal(*function.Error) []byte { return nil }
+func (*transactCall) needsRecord() bool                    { return true }
+func (*transactCall) observeFailure(attemptFailure)        {}
+func (*transactCall) setGrouped(bool)                      {}
+
+func (c *transactCall) handleCommit(timestamp kv.Timestamp)        { c.finish(timestamp, nil) }
+func (c *transactCall) handleDuplicate(record kv.CommittedRequest) { c.finish(record.Timestamp, nil) }
+func (c *transactCall) handleFailure(err error)                    { c.finish(0, err) }
+
+func (c *transactCall) finish(timestamp kv.Timestamp, err error) {
+	c.isDone, c.timestamp, c.err = true, timestamp, err
+	c.signal.Notify()
+}
 
 func (t *Transactor) newPriority() kv.Priority {
 	return kv.Priority{Timestamp: t.store.GetNewestStamp().Timestamp, Nonce: t.host.Uint64()}

@@ -55,7 +55,7 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	options.Timeout, options.Blocker = readTimeout, w
 	w.needsPermit, w.permit, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Permit{}, 0
 	w.snapshot.Begin(options)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, Coroutine: &w.Coroutine}
 	outcome, err := callee.Run(&w.call)
 	w.snapshot.End()
 	w.permit.Release(err == nil && w.snapshot.Err() == nil)
