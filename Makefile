@@ -15,7 +15,7 @@ generate-protobuf: bin/buf
 	GOBIN="$(CURDIR)/bin" go install google.golang.org/protobuf/cmd/protoc-gen-go github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
 	PATH="$(CURDIR)/bin:$$PATH" go generate ./internal/cluster/wire ./internal/storage/format
 
-# One Go test runs the TypeScript client, and skips that part without node_modules.
+# Two Go tests run npm packages, and skip that without node_modules.
 test: node_modules/.package-lock.json test-go test-typescript
 
 # The property tests draw new cases with another RAPID_SEED, and random ones with 0.

@@ -67,7 +67,7 @@ func TestUnsupportedLocalesAndOptionsFailTheRun(t *testing.T) {
 		format + `("en", {year: "numeric", day: "numeric"})`:                             `combination of options is not supported: year:numeric day:numeric`,
 		format + `("en", {dateStyle: "short", hour: "numeric"})`:                         `cannot be combined`,
 		format + `("en", {fractionalSecondDigits: 3})`:                                   `only with the option second`,
-		format + `("en", {timeZone: "Asia/Shanghai", timeZoneName: "short"})`:            `short name of time zone Asia/Shanghai`,
+		format + `("en-CA", {timeZone: "Asia/Shanghai", timeZoneName: "short"})`:         `short name of time zone Asia/Shanghai`,
 		format + `("en-GB", {timeStyle: "long"})`:                                        `short name of time zone UTC in en-GB`,
 		`new Date(0).toLocaleDateString("en", {timeStyle: "short"})`:                     `cannot take the option timeStyle`,
 		`new Intl.DateTimeFormat("en", {calendar: "hebrew"})`:                            `option calendar must be`,
@@ -238,7 +238,7 @@ func BenchmarkLocaleMethods(b *testing.B) {
 }
 
 // Local mean time, in 1800, differs between any two zones that do not share their history.
-func TestEveryTimeZoneMatchesNodeBefore1970(t *testing.T) {
+func TestEveryTimeZoneMatchesNode(t *testing.T) {
 	evaluateInNode, evaluate := startNode(t), newEvaluator(t)
 	archive, err := zip.OpenReader("locale/zoneinfo.zip")
 	require.NoError(t, err)
@@ -252,5 +252,11 @@ func TestEveryTimeZoneMatchesNodeBefore1970(t *testing.T) {
 		expected := evaluateInNode(expression)
 		require.Empty(t, expected.Error)
 		assert.Equal(t, expected, evaluate(expression), file.Name)
+
+		expression = fmt.Sprintf(`Array.from({ length: 130 }, (_, index) => Date.UTC(1968, 6 * index, 15))
+			.map(new Intl.DateTimeFormat("en-US", { timeZone: %q, timeZoneName: "short" }).format)`, file.Name)
+		if actual := evaluate(expression); !strings.Contains(actual.Refusal, "short name of time zone") {
+			assert.Equal(t, evaluateInNode(expression), actual, file.Name)
+		}
 	}
 }

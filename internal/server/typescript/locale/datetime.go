@@ -70,11 +70,12 @@ var (
 
 // DateFormat is an Intl.DateTimeFormat.
 type DateFormat struct {
-	calendar           *calendar
-	location           *time.Location
-	fields             fieldSet
-	fractionDigitCount int
-	elements           []element
+	calendar             *calendar
+	location             *time.Location
+	fields               fieldSet
+	fractionDigitCount   int
+	hasZoneAbbreviations bool
+	elements             []element
 }
 
 // element is a field of a pattern, or literal text.
@@ -109,7 +110,9 @@ func NewDateFormat(method DateMethod, request Request) (*DateFormat, error) {
 	f := &DateFormat{calendar: &table.Calendars[index], location: r.readTimeZone(), fields: fieldSet{}}
 	f.readFields(r, method)
 	if f.fields["timeZoneName"] == "short" || f.fields["timeStyle"] == "long" {
-		if locale != "en-US" && locale != "en-CA" || !abbreviatedZone.MatchString(f.location.String()) {
+		f.hasZoneAbbreviations = abbreviatedZone.MatchString(f.location.String())
+		isSupported := f.hasZoneAbbreviations && (locale == "en-US" || locale == "en-CA") || locale == "en-US" && unabbreviatedZone.MatchString(f.location.String())
+		if !isSupported {
 			r.fail(`the short name of time zone %s in %s is not supported; use timeZoneName "shortOffset"`, f.location, locale)
 		}
 	}
@@ -242,7 +245,7 @@ func (f *DateFormat) formatElement(e *element, local time.Time) string {
 
 func (f *DateFormat) formatZoneName(local time.Time) string {
 	abbreviation, offsetSeconds := local.Zone()
-	hasShortName := abbreviation == "UTC" || local.Unix() >= 0 && slices.Contains(shortZoneNames, abbreviation)
+	hasShortName := abbreviation == "UTC" || local.Unix() >= 0 && (abbreviation == "GMT" || f.hasZoneAbbreviations && slices.Contains(shortZoneNames, abbreviation))
 	if style := f.fields["timeZoneName"]; strings.HasSuffix(style, "Offset") || !hasShortName {
 		return formatOffset(offsetSeconds, f.calendar.MinusSign, style == "longOffset")
 	}

@@ -79,5 +79,9 @@ var abbreviatedZone = regexp.MustCompile(`^((Etc/)?UTC|Pacific/Honolulu|US/(Alas
 	`America/(Anchorage|Boise|Chicago|Denver|Detroit|Los_Angeles|Menominee|New_York|Phoenix|Puerto_Rico|(Indiana|Kentucky|North_Dakota)/.*|` +
 	`Edmonton|Halifax|Moncton|Regina|Toronto|Vancouver|Winnipeg|Matamoros|Mexico_City|Monterrey|Tijuana))$`)
 
-// shortZoneNames are the abbreviations of those zones that the CLDR has, for times from 1970 on.
+// unabbreviatedZone matches the zones whose short name in American English is GMT or an offset.
+var unabbreviatedZone = regexp.MustCompile(`^((Africa|Asia|Australia|Europe|Indian|America/Argentina)/.*|Pacific/(Auckland|Fiji)|Atlantic/(Azores|Canary|Reykjavik)|` +
+	`America/(Asuncion|Bogota|Buenos_Aires|Caracas|Guayaquil|La_Paz|Lima|Montevideo|Santiago|Sao_Paulo|St_Johns))$`)
+
+// shortZoneNames are the abbreviations of abbreviatedZone that the CLDR has, for times from 1970 on.
 var shortZoneNames = strings.Fields("AST ADT EST EDT CST CDT MST MDT PST PDT AKST AKDT HST")

@@ -27,6 +27,8 @@ function createUnsupportedMembers(ownerName: string): any {
     function construct(): object {
       return new.target === undefined || name === "Locale" ? fail() : new Proxy({}, { get: fail });
     }
+    // A library that missed a method would fall back to other rules, as Luxon does for the first day of a week.
+    construct.prototype = new Proxy({}, { has: () => true });
     return (target[name] ??= Object.assign(construct, { supportedLocalesOf: fail }));
   };
   return new Proxy({}, { get });
