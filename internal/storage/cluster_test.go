@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/mesh"
@@ -52,6 +53,8 @@ type testCluster struct {
 	zone          string
 	// logger, if not nil, is that of the nodes and clients that start next.
 	logger *slog.Logger
+	// maxClusterVersion is storage.Config.MaxClusterVersion for the nodes that start next.
+	maxClusterVersion clusterversion.Version
 }
 
 // testNode is one run of a storage node.
@@ -67,7 +70,14 @@ type testNode struct {
 	onFailure func(error)
 	// addressError is the result of storage.Config.CheckAddress.
 	addressError error
+	// The state of storage.Connections:
+	requiredVersion clusterversion.Version
+	olderProcess    *clusterversion.Process
 }
+
+func (n *testNode) RequireVersion(version clusterversion.Version) { n.requiredVersion = version }
+
+func (n *testNode) FindOlderProcess() *clusterversion.Process { return n.olderProcess }
 
 // Listen implements storage.Network.
 func (n *testNode) Listen(handler func(from string, messages []*wire.Message)) {
@@ -84,7 +94,7 @@ func (c *testCluster) addNode() {
 
 // startNode starts a node on image, or on an empty disk if that is nil.
 func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
-	address, joinAddresses, zone := getAddress(nodeIndex), c.joinAddresses, c.zone
+	address, joinAddresses, zone, maxClusterVersion := getAddress(nodeIndex), c.joinAddresses, c.zone, c.maxClusterVersion
 	process := c.driver.NewProcess(address)
 	n := &testNode{Process: process, engine: newTestEngine(process, image), registry: prometheus.NewRegistry(), onFailure: c.driver.Stop}
 	n.Mesh = mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger})
@@ -93,8 +103,8 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 		var err error
 		n.node, err = storage.Start(storage.Config{
 			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses, Zone: zone,
-			CheckAddress: func(uint64) error { return n.addressError },
-			Logger:       cmp.Or(c.logger, logger), Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
+			CheckAddress: func(uint64) error { return n.addressError }, Connections: n, MaxClusterVersion: maxClusterVersion,
+			Logger: cmp.Or(c.logger, logger), Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
 	})
@@ -119,12 +129,16 @@ func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.T
 }
 
 func runReplicatedCluster(t *testing.T, seed uint64, nodeCount int, replicationFactor uint32, tuning storage.Tuning, test func(*testCluster)) {
+	runClusterAtVersion(t, clusterversion.Latest, seed, nodeCount, replicationFactor, tuning, test)
+}
+
+func runClusterAtVersion(t *testing.T, version clusterversion.Version, seed uint64, nodeCount int, replicationFactor uint32, tuning storage.Tuning, test func(*testCluster)) {
 	if _, isParallel := parallelTests.LoadOrStore(t, true); !isParallel {
 		t.Parallel()
 	}
 	tuning.WorkerCount = 4 // the default depends on the machine
 	driver := machine.NewDriver(seed)
-	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning, joinAddresses: []string{"node0", "node1"}}
+	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning, joinAddresses: []string{"node0", "node1"}, maxClusterVersion: version}
 	c.client, c.host = c.newClient("client")
 	c.host.Go(func() {
 		for range nodeCount {

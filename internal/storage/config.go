@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/engine"
@@ -27,6 +28,12 @@ type Network interface {
 	Listen(handler func(from string, messages []*wire.Message))
 }
 
+// Connections are the connections of other processes to a node. transport.TCP documents the methods.
+type Connections interface {
+	RequireVersion(version clusterversion.Version)
+	FindOlderProcess() *clusterversion.Process
+}
+
 // Config is what a Node runs on.
 type Config struct {
 	Host   host.Host
@@ -41,6 +48,10 @@ type Config struct {
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer // may be nil
 	Tuning        Tuning
+	// Connections is nil if all processes run the same binary, as in the simulation.
+	Connections Connections
+	// MaxClusterVersion keeps the cluster version from rising above it; 0 selects clusterversion.Latest.
+	MaxClusterVersion clusterversion.Version
 	// CheckAddress fails if Address leads to a store other than storeID. It may block, or be nil.
 	CheckAddress func(storeID uint64) error
 	// OnFailure is called once, on a task of its own, if the node stops by itself.

@@ -17,6 +17,8 @@ type directoryService struct {
 	mailbox   *batch.Mailbox[func()]
 	isActive  atomic.Bool
 	directory *system.Directory // or nil
+	// hasHeardServer means that a subscription server has asked for intents since the last tick.
+	hasHeardServer atomic.Bool
 }
 
 func newDirectoryService(environment *actor.Environment, o *outbox) *directoryService {
@@ -62,9 +64,13 @@ func (s *directoryService) isServing() bool {
 func (s *directoryService) tick() {
 	if s.isActive.Load() {
 		s.mailbox.PostUnlessFull(func() {
-			if s.isServing() {
-				s.directory.Tick(s.Host.Now())
+			if !s.isServing() {
+				return
 			}
+			if s.hasHeardServer.Swap(false) {
+				s.directory.ObserveServer(s.Host.Now())
+			}
+			s.directory.Tick(s.Host.Now())
 		}, maxControlMailboxLength)
 	}
 }

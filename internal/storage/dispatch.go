@@ -81,6 +81,7 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 	case *wire.Message_TimestampsRequest:
 		n.OracleServer.ReceiveRequest(to, body.TimestampsRequest)
 	case *wire.Message_FollowIntents:
+		n.directory.hasHeardServer.Store(true)
 		n.OracleServer.ReceiveFollow(to, body.FollowIntents)
 	case *wire.Message_Timestamps:
 		n.OracleClient.Receive(to.Address, to.RequestID, body.Timestamps, n.Host.Now())

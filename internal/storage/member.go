@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
 )
@@ -46,6 +48,7 @@ type member struct {
 
 	// Only the mailbox's handler uses the fields below.
 	disk        *disk.Disk
+	versions    versionGuard
 	reporter    system.Reporter
 	routes      system.RoutePublisher
 	routeTime   time.Duration         // until which the updates so far have used maxRouteRate
@@ -57,12 +60,12 @@ type allocation struct {
 	onDone func(firstID uint64)
 }
 
-func newMember(environment *actor.Environment, config Config, regions *actor.Table, o *outbox, info *atomic.Pointer[wire.ClusterInfo], bootID uint64) *member {
+func newMember(environment *actor.Environment, config Config, regions *actor.Table, o *outbox, info *atomic.Pointer[wire.ClusterInfo], identity *peer.Identity) *member {
 	storeID := environment.Peers.GetStoreID()
 	m := &member{
 		Environment: environment, regions: regions, outbox: o, info: info, disk: disk.New(config.Engine), allocations: map[uint64]allocation{},
-		checkAddress: config.CheckAddress,
-		routes:       system.RoutePublisher{Send: o.queue, Routes: &wire.Routes{BootId: bootID, StoreId: storeID}},
+		checkAddress: config.CheckAddress, versions: newVersionGuard(config, identity),
+		routes: system.RoutePublisher{Send: o.queue, Routes: &wire.Routes{BootId: identity.GetBootID(), StoreId: storeID}},
 		reporter: system.Reporter{
 			Record: &wire.StoreRecord{Id: storeID, Address: config.Address, Zone: config.Zone}, JoinAddresses: config.JoinAddresses,
 			FindAddress: environment.Peers.FindAddress, Random: config.Host, Send: o.queue, SendUnmonitored: o.sendUnmonitored,
@@ -127,6 +130,7 @@ func (m *member) tick() {
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
 			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas, IsRecovering: m.Peers.RecoveringReplicaCount.Load() > 0,
+			Versions: m.versions.getVersions(),
 		})
 	}, maxControlMailboxLength)
 }
@@ -195,8 +199,12 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 		m.reporter.Record.State = own.State
 	}
 	m.disk.Put(keys.ClusterInfo, format.NewClusterInfo(info))
-	if store := m.disk.Flush(); old.ClusterId == 0 { // no replica may become durable before the store's cluster does
+	m.versions.identity.RequireVersion(m.disk, clusterversion.Decode(info.RequiredVersion))
+	store := m.disk.Flush()
+	// No replica may become durable before the store's cluster does, and no report may name a required version before that is durable.
+	if old.ClusterId == 0 || info.RequiredVersion > old.RequiredVersion {
 		m.mailbox.RunBlocking(func() { disk.Check(store.Sync()) })
+		m.versions.refuseOlderProcesses()
 	} else {
 		// The next start needs the addresses and voters of info. A slow disk must not delay the switch to a new system leader.
 		m.Tasks.Go(func() {
@@ -204,6 +212,9 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 				m.Fail(fmt.Errorf("sync version %d of the cluster's description: %w", info.Version, err))
 			}
 		})
+	}
+	if old.ClusterId != 0 && info.GetClusterVersion() > old.GetClusterVersion() {
+		m.Logger.Info("the cluster version has risen", "cluster_version", info.GetClusterVersion())
 	}
 	m.info.Store(info)
 	m.OracleClient.SetClusterInfo(info)
@@ -227,6 +238,7 @@ func (m *member) bootstrap(request *wire.Bootstrap) *wire.Failure {
 	systemRegion := region.New(newRegion(wire.SystemRegionID, kv.Span{}), &format.SystemState{
 		ClusterId: m.Host.Uint64() | 1, ReplicationFactor: request.ReplicationFactor, Version: 1,
 		NextRegionId: wire.SystemRegionID + 2, Stores: []*format.StoreRecord{format.NewStoreRecord(record)},
+		ActiveVersion: uint32(m.versions.maxVersion), RequiredVersion: uint32(m.versions.maxVersion),
 	})
 	info := systemRegion.NewClusterInfo(region.InitialTerm, m.Address)
 	m.disk.Put(keys.ClusterInfo, format.NewClusterInfo(info)) // in one batch with the regions

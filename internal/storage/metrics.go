@@ -76,6 +76,9 @@ func (*metrics) registerGauges(registerer prometheus.Registerer, e *actor.Enviro
 	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "shedding_leaders", Help: "1 while the disk, CPU or network is slow, or the node is shutting down.",
 	}, func() float64 { return float64(toCount(e.Peers.IsShedding())) }))
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "cluster_version", Help: "The cluster version, as far as this node knows.",
+	}, func() float64 { return float64(e.GetClusterInfo().GetClusterVersion()) }))
 	holdSeconds := prometheus.NewDesc(metricPrefix+"frontier_hold_seconds", "How far the oldest holds keep a frontier behind.", []string{"region", "reason", "transaction"}, nil)
 	registerer.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		for _, hold := range system.ListHolds(listReplicas()) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/oracleclient"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
@@ -104,6 +105,7 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 		d.Put(keys.ClusterInfo, info)
 	}
 	n.info.Store(info.ToWire())
+	n.identity.RequireVersion(d, clusterversion.Decode(info.RequiredVersion))
 	return records, n.identity.StartBoot(d)
 }
 
@@ -132,7 +134,7 @@ func (n *Node) connectComponents() {
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
 		IsReceiving: config.Mesh.IsReceiving, IsCopy: config.Engine.IsCopy(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
-	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity.GetBootID())
+	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity)
 	n.directory = newDirectoryService(&n.Environment, n.outbox)
 	n.AllocateRegionIDs, n.OnPlacementChange = n.member.allocateRegionIDs, n.member.observePlacementChange
 	n.OnSystemChange = func(info *wire.ClusterInfo) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/placement"
@@ -26,6 +27,10 @@ type Cluster struct {
 	// OracleLeader is empty if no leader of the system region has answered. Only Problems and the addresses,
 	// states and liveness of Nodes are known then.
 	OracleLeader string `json:"oracleLeader"`
+
+	ClusterVersion clusterversion.Version `json:"clusterVersion"`
+	// UpgradeBlocker says why ClusterVersion does not rise to the latest that the oracle's binary supports.
+	UpgradeBlocker string `json:"upgradeBlocker,omitempty"`
 
 	// HasAllRegions is false if some keys belong to no reported region. All counts may then be too low.
 	HasAllRegions              bool `json:"hasAllRegions"`
@@ -90,7 +95,7 @@ func FormatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 func newCluster(info *wire.ClusterInfo) *Cluster {
 	return &Cluster{
-		ClusterID: FormatStoreID(info.GetClusterId()), ReplicationFactor: int(info.GetReplicationFactor()),
+		ClusterID: FormatStoreID(info.GetClusterId()), ReplicationFactor: int(info.GetReplicationFactor()), ClusterVersion: info.GetClusterVersion(),
 		Problems: []string{}, FrontierHolders: []FrontierHolder{}, Regions: []Region{},
 	}
 }
@@ -110,7 +115,7 @@ func (n *Node) IsInService() bool {
 func Assess(status *wire.Status) *Cluster {
 	info := status.Info
 	health := newCluster(info)
-	health.Timestamp, health.OracleLeader = status.Timestamp, info.GetSystemLeaderAddress()
+	health.Timestamp, health.OracleLeader, health.UpgradeBlocker = status.Timestamp, info.GetSystemLeaderAddress(), status.UpgradeBlocker
 	health.RegionCount, health.HasAllRegions = len(status.Regions), kvclient.HasAllRegions(status)
 	health.Nodes = make([]Node, len(status.Stores))
 	nodesByID := map[uint64]*Node{}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/readset/readset/internal/cluster/clusterversion"
 )
 
 // Store is the storage tier as a subscription server sees it. Methods that take a timeout block
@@ -15,6 +17,8 @@ type Store interface {
 	GetFreshStamp(timeout time.Duration) (Stamp, error)
 	// GetNewestStamp returns the newest stamp that this process has seen, without blocking.
 	GetNewestStamp() Stamp
+	// GetClusterVersion returns the newest cluster version that this process has learned, without blocking. It never falls.
+	GetClusterVersion() clusterversion.Version
 	// Read returns one result per range, exact at the stamp. It waits only for locks on the keys
 	// that it returns or proves absent.
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)

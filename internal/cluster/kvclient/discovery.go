@@ -62,6 +62,7 @@ func (r *router) adoptClusterInfo(from string, requestID uint64, info *wire.Clus
 			"address", from, "cluster_id", info.ClusterId, "expected_cluster_id", r.info.ClusterId)
 	case r.info == nil || info.IsNewer(r.info):
 		r.info, r.clusterID = info, info.ClusterId
+		r.activeVersion.Store(info.ActiveVersion)
 		if r.needsRoutes {
 			r.updateNodes()
 		}

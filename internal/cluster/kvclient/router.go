@@ -2,8 +2,10 @@ package kvclient
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/discovery"
 	"github.com/readset/readset/internal/cluster/wire"
 )
@@ -18,6 +20,7 @@ type router struct {
 	describeSeeds func() error
 
 	info              *wire.ClusterInfo // nil until vote has a winner
+	activeVersion     atomic.Uint32     // info.ActiveVersion, for readers without the mutex
 	vote              *discovery.Vote
 	seedWarningTime   time.Duration
 	nextDiscoveryTime time.Duration
@@ -37,6 +40,11 @@ func newRouter(e *endpoint, seeds []string, logger *slog.Logger) *router {
 		vote: discovery.NewVote(seeds, e.newRequestID), seedWarningTime: e.host.Now() + discovery.WarningInterval,
 		nodesByAddress: map[string]*node{}, table: newRouteTable(), misroutingTime: -watchInterval,
 	}
+}
+
+// GetClusterVersion implements kv.Store.
+func (r *router) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Decode(r.activeVersion.Load())
 }
 
 // observeFailure makes the router ask for routes more often if failure shows that a route was wrong.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/cluster/wire"
 )
@@ -175,6 +176,7 @@ func (m *Mesh) addressEnvelope(recipient, relay *peer, envelope *wire.Envelope) 
 	hop.sentSequence = m.sequence
 	m.envelopes.count(envelope)
 	envelope.Sequence, envelope.Echo, envelope.CanRelay = m.sequence, hop.receivedSequence, m.options.CanRelay
+	envelope.MaxVersion = uint32(clusterversion.Latest)
 	return transmission{address: hop.address, envelope: envelope}
 }
 

@@ -27,6 +27,7 @@ type connection struct {
 	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
 	reception    reception
 	pacer        pacer
+	maxVersion   atomic.Uint32 // the highest cluster version that the peer supports, or 0 before its first frame
 
 	mutex     sync.Mutex
 	socket    *socket // nil while dialing

@@ -9,16 +9,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // Each side of a connection sends a hello, then frames. Integers are big-endian.
 //
-//	hello: "readset\x00", uint16 protocol version, uint8 name length, name
+//	hello: "readset\x00", uint16 cluster version that the recipient must support, uint8 name length, name
 //	frame: uint32 length of the envelope, uint32 clock, uint32 echo (see pacer), wire.Envelope
 const (
-	// ProtocolVersion is the version of the node protocol. Any other is refused.
-	ProtocolVersion = 3
 	// MaxFrameBytes bounds one marshaled envelope.
 	MaxFrameBytes = 256 << 20
 
@@ -33,8 +32,8 @@ const (
 // errProtocol marks failures that a new connection will not fix.
 var errProtocol = errors.New("node protocol error")
 
-func encodeHello(name string) []byte {
-	buffer := binary.BigEndian.AppendUint16([]byte(helloMagic), ProtocolVersion)
+func encodeHello(name string, requiredVersion clusterversion.Version) []byte {
+	buffer := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(requiredVersion))
 	return append(append(buffer, byte(len(name))), name...)
 }
 
@@ -47,9 +46,8 @@ func readHello(reader io.Reader) (string, error) {
 	if string(header[:len(helloMagic)]) != helloMagic {
 		return "", fmt.Errorf("%w: the peer is not a readset process, or only one side uses TLS", errProtocol)
 	}
-	if version := binary.BigEndian.Uint16(header[len(helloMagic):]); version != ProtocolVersion {
-		return "", fmt.Errorf("%w: the peer has protocol version %d, and this binary supports only %d",
-			errProtocol, version, ProtocolVersion)
+	if err := checkHelloVersion(clusterversion.Version(binary.BigEndian.Uint16(header[len(helloMagic):]))); err != nil {
+		return "", err
 	}
 	name := make([]byte, header[len(header)-1])
 	if len(name) == 0 {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -65,8 +66,9 @@ type TCP struct {
 	mutex sync.RWMutex
 	// connections holds those of each address, oldest first. Frames go to the newest: a peer that
 	// dials again has given up on the others.
-	connections map[string][]*connection
-	failures    map[string]failure // of addresses whose last dial gave no working connection
+	connections     map[string][]*connection
+	failures        map[string]failure     // of addresses whose last dial gave no working connection
+	requiredVersion clusterversion.Version // see RequireVersion
 }
 
 type failure struct {
@@ -91,11 +93,12 @@ func NewTCP(options Options) (*TCP, error) {
 		roundTripSeconds: promauto.With(options.Registerer).NewHistogram(prometheus.HistogramOpts{
 			Name: "readset_round_trip_seconds", Help: "Round trips to other nodes.", Buckets: prometheus.ExponentialBuckets(0.00005, 2, 17),
 		}),
-		lifetime:    lifetime,
-		cancel:      cancel,
-		warningLog:  rate.Sometimes{Interval: 5 * time.Second},
-		connections: map[string][]*connection{},
-		failures:    map[string]failure{},
+		lifetime:        lifetime,
+		cancel:          cancel,
+		warningLog:      rate.Sometimes{Interval: 5 * time.Second},
+		connections:     map[string][]*connection{},
+		failures:        map[string]failure{},
+		requiredVersion: clusterversion.Initial,
 	}, nil
 }
 
@@ -218,7 +221,7 @@ func (t *TCP) serveOutgoing(address string, connection *connection) {
 	}
 	defer context.AfterFunc(t.lifetime, connection.close)()
 	// The peer's own name, not the dialed alias, is the one that the cluster knows it by.
-	name, err := t.exchangeHellos(connection, socket)
+	name, err := t.exchangeHellos(connection, socket, t.getRequiredVersion())
 	if t.options.TLS == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
 		err = fmt.Errorf("%s closed the connection, as a node with TLS does to a caller without --certs-dir: %w", address, err)
 	}
@@ -275,7 +278,8 @@ func (t *TCP) serveIncoming(socket *socket) {
 	connection := newConnection(t.roundTripSeconds.Observe)
 	defer connection.close()
 	defer context.AfterFunc(t.lifetime, connection.close)()
-	name, err := t.exchangeHellos(connection, socket)
+	helloVersion := t.getRequiredVersion()
+	name, err := t.exchangeHellos(connection, socket, helloVersion)
 	if err != nil {
 		if isConfigurationError(err) {
 			t.logWarning(socket.RemoteAddr().String(), err)
@@ -284,13 +288,16 @@ func (t *TCP) serveIncoming(socket *socket) {
 	}
 	t.mutex.Lock()
 	t.connections[name] = append(t.connections[name], connection)
+	if t.requiredVersion != helloVersion { // RequireVersion has missed the connection
+		connection.close()
+	}
 	t.mutex.Unlock()
 	defer t.removeConnection(name, connection)
 	t.receiveFrames(name, connection)
 }
 
 // exchangeHellos attaches socket to connection, and returns the peer's name.
-func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, error) {
+func (t *TCP) exchangeHellos(connection *connection, socket *socket, requiredVersion clusterversion.Version) (string, error) {
 	if !connection.attachSocket(socket) {
 		return "", errors.Join(net.ErrClosed, socket.raw.Close())
 	}
@@ -298,7 +305,7 @@ func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, er
 		return "", err
 	}
 	// The hello precedes the read, so that a refused peer learns this side's version.
-	if _, err := socket.Write(encodeHello(t.options.Address)); err != nil {
+	if _, err := socket.Write(encodeHello(t.options.Address, requiredVersion)); err != nil {
 		return "", err
 	}
 	name, err := readHello(socket)
@@ -317,6 +324,9 @@ func (t *TCP) receiveFrames(from string, connection *connection) {
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	for {
 		envelope, err := readFrame(reader, &connection.pacer)
+		if err == nil && connection.maxVersion.Load() == 0 {
+			err = t.recordPeerVersion(connection, clusterversion.Decode(envelope.MaxVersion))
+		}
 		if err != nil {
 			if isConfigurationError(err) {
 				t.logWarning(from, err)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/certs"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -87,7 +87,7 @@ func TestIsReceivingOnlyWhileOneFrameMakesProgress(t *testing.T) {
 	defer socket.Close()
 	const name = clientNamePrefix + "test"
 	envelope := newEnvelope(1, 1<<20)
-	unsent := appendFrame(encodeHello(name), envelope, envelope.SizeVT())
+	unsent := appendFrame(encodeHello(name, clusterversion.Initial), envelope, envelope.SizeVT())
 	send := func(byteCount int) {
 		_, err := socket.Write(unsent[:byteCount])
 		assert.NoError(t, err)
@@ -191,7 +191,7 @@ func TestNoFrameIsWrittenBeforeTheDialErrorIsRemoved(t *testing.T) {
 	}
 
 	client.mutex.RLock() // blocks recordDialResult, but neither the handshake nor the connection's writer
-	_, writeErr := socket.Write(encodeHello(address))
+	_, writeErr := socket.Write(encodeHello(address, clusterversion.Initial))
 	readErr := readByte(200 * time.Millisecond)
 	client.mutex.RUnlock()
 	require.NoError(t, writeErr)
@@ -212,7 +212,7 @@ func acceptSilently(t *testing.T, listener net.Listener) {
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	_, err = socket.Write(encodeHello(listener.Addr().String()))
+	_, err = socket.Write(encodeHello(listener.Addr().String(), clusterversion.Initial))
 	require.NoError(t, err)
 }
 
@@ -242,7 +242,7 @@ func TestResetSparesAConnectionThatReceives(t *testing.T) {
 	require.NoError(t, err)
 	defer socket.Close()
 	envelope := newEnvelope(1, 1000)
-	for _, part := range bytes.SplitAfterN(appendFrame(encodeHello("client/slow"), envelope, envelope.SizeVT()), []byte{1}, 100) {
+	for _, part := range bytes.SplitAfterN(appendFrame(encodeHello("client/slow", clusterversion.Initial), envelope, envelope.SizeVT()), []byte{1}, 100) {
 		_, err := socket.Write(part)
 		require.NoError(t, err)
 		time.Sleep(stallTimeout / 80)
@@ -258,13 +258,44 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	defer socket.Close()
-	hello := encodeHello(address)
-	binary.BigEndian.PutUint16(hello[len(helloMagic):], ProtocolVersion+1)
+	hello := encodeHello(address, clusterversion.Latest+1)
 	_, err = socket.Write(hello)
 	require.NoError(t, err)
 	sent, err := io.ReadAll(socket)
-	require.True(t, err != nil || bytes.Equal(sent, encodeHello(client.GetAddress())), "a frame followed the hello")
-	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 4, and this binary supports only 3")
+	require.True(t, err != nil || bytes.Equal(sent, encodeHello(client.GetAddress(), clusterversion.Initial)), "a frame followed the hello")
+	require.ErrorContains(t, client.GetDialError(address),
+		fmt.Sprintf("the cluster requires version %d, and this binary supports only versions up to %d", clusterversion.Latest+1, clusterversion.Latest))
+}
+
+func TestRequiredVersionRefusesOlderPeers(t *testing.T) {
+	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0")})
+	dial := func(maxVersion clusterversion.Version) net.Conn {
+		socket, err := net.Dial("tcp", node.GetAddress())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		envelope := &wire.Envelope{MaxVersion: uint32(maxVersion)}
+		_, err = socket.Write(appendFrame(encodeHello(fmt.Sprint("client/", maxVersion), clusterversion.Initial), envelope, envelope.SizeVT()))
+		require.NoError(t, err)
+		return socket
+	}
+	requireClosedAfterHello := func(socket net.Conn, expectedVersion clusterversion.Version) {
+		received, err := io.ReadAll(socket)
+		require.NoError(t, err)
+		require.Equal(t, encodeHello(node.GetAddress(), expectedVersion), received)
+	}
+	current := dial(clusterversion.Latest)
+	node.receive(t)
+	require.Nil(t, node.FindOlderProcess())
+	older := dial(0)
+	node.receive(t)
+	require.Equal(t, &clusterversion.Process{Address: older.LocalAddr().String(), MaxVersion: clusterversion.Initial}, node.FindOlderProcess())
+
+	node.RequireVersion(clusterversion.Latest)
+	requireClosedAfterHello(older, clusterversion.Initial)
+	requireClosedAfterHello(dial(0), clusterversion.Latest)
+	_, err := current.Write(appendFrame(nil, &wire.Envelope{}, 0))
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint("client/", clusterversion.Latest), node.receive(t).from)
 }
 
 func TestNodePortRefusesCallersWithoutTheNodeCertificate(t *testing.T) {
@@ -328,8 +359,8 @@ func TestRevokedCertificateIsRefusedInBothDirections(t *testing.T) {
 
 func FuzzReadConnection(f *testing.F) {
 	envelope := newEnvelope(1, 100)
-	f.Add(appendFrame(encodeHello("127.0.0.1:1"), envelope, envelope.SizeVT()))
-	f.Add(append(encodeHello("n"), 0xff, 0xff, 0xff, 0xff))
+	f.Add(appendFrame(encodeHello("127.0.0.1:1", clusterversion.Initial), envelope, envelope.SizeVT()))
+	f.Add(append(encodeHello("n", clusterversion.Initial), 0xff, 0xff, 0xff, 0xff))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bufio.NewReaderSize(bytes.NewReader(data), 64)
 		for _, err := readHello(reader); err == nil; {

@@ -241,6 +241,9 @@ type ClusterInfo struct {
 	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,9,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	// No request that format version 1 recorded has a later time. It is 0 if the cluster never had that version.
 	MaxLegacyRequestMillis uint64 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
+	// The cluster version, and the version below which stores refuse a process. See package clusterversion.
+	ActiveVersion   uint32 `protobuf:"varint,16,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// Only from a store that belongs to no cluster:
 	FounderAddress    string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
 	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
@@ -348,6 +351,20 @@ func (x *ClusterInfo) GetSnapshotProtections() []*SnapshotProtection {
 func (x *ClusterInfo) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil {
 		return x.MaxLegacyRequestMillis
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
 	}
 	return 0
 }
@@ -529,6 +546,8 @@ type SystemRequest struct {
 	//	*SystemRequest_ProtectSnapshot
 	//	*SystemRequest_SkipToTimestamp
 	//	*SystemRequest_MarkFormed
+	//	*SystemRequest_RequireVersion
+	//	*SystemRequest_ActivateVersion
 	Change                 isSystemRequest_Change `protobuf_oneof:"change"`
 	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // with mark_formed, it lowers that of ClusterInfo
 	unknownFields          protoimpl.UnknownFields
@@ -635,6 +654,24 @@ func (x *SystemRequest) GetMarkFormed() bool {
 	return false
 }
 
+func (x *SystemRequest) GetRequireVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*SystemRequest_RequireVersion); ok {
+			return x.RequireVersion
+		}
+	}
+	return 0
+}
+
+func (x *SystemRequest) GetActivateVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*SystemRequest_ActivateVersion); ok {
+			return x.ActivateVersion
+		}
+	}
+	return 0
+}
+
 func (x *SystemRequest) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil && x.MaxLegacyRequestMillis != nil {
 		return *x.MaxLegacyRequestMillis
@@ -674,6 +711,14 @@ type SystemRequest_MarkFormed struct {
 	MarkFormed bool `protobuf:"varint,8,opt,name=mark_formed,json=markFormed,proto3,oneof"` // proposed by placement itself
 }
 
+type SystemRequest_RequireVersion struct {
+	RequireVersion uint32 `protobuf:"varint,10,opt,name=require_version,json=requireVersion,proto3,oneof"` // raises ClusterInfo.required_version; proposed by the directory
+}
+
+type SystemRequest_ActivateVersion struct {
+	ActivateVersion uint32 `protobuf:"varint,11,opt,name=activate_version,json=activateVersion,proto3,oneof"` // raises ClusterInfo.active_version; proposed by the directory
+}
+
 func (*SystemRequest_Join) isSystemRequest_Change() {}
 
 func (*SystemRequest_SetStoreState) isSystemRequest_Change() {}
@@ -687,6 +732,10 @@ func (*SystemRequest_ProtectSnapshot) isSystemRequest_Change() {}
 func (*SystemRequest_SkipToTimestamp) isSystemRequest_Change() {}
 
 func (*SystemRequest_MarkFormed) isSystemRequest_Change() {}
+
+func (*SystemRequest_RequireVersion) isSystemRequest_Change() {}
+
+func (*SystemRequest_ActivateVersion) isSystemRequest_Change() {}
 
 // ActivateCatalog fails with CATALOG_CHANGED if the current version is neither of the two.
 type ActivateCatalog struct {
@@ -910,11 +959,14 @@ type StoreReport struct {
 	IsDiskFull        bool                   `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`            // too full to receive replicas
 	Id                uint64                 `protobuf:"varint,11,opt,name=id,proto3" json:"id,omitempty"`
 	// If base_id is not 0, regions has only the entries that differ from those as of that report.
-	BaseId           uint64   `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
-	RemovedRegionIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"` // that had an entry as of base_id
-	IsDiskUnverified bool     `protobuf:"varint,14,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`        // its peers have yet to confirm that the disk holds what it acknowledged
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	BaseId              uint64   `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	RemovedRegionIds    []uint64 `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"`  // that had an entry as of base_id
+	IsDiskUnverified    bool     `protobuf:"varint,14,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`         // its peers have yet to confirm that the disk holds what it acknowledged
+	RequiredVersion     uint32   `protobuf:"varint,15,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`              // the cluster version that its disk and its connections require
+	MaxVersion          uint32   `protobuf:"varint,16,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`                             // the highest cluster version that the store and all processes connected to it allow
+	OlderProcessAddress string   `protobuf:"bytes,17,opt,name=older_process_address,json=olderProcessAddress,proto3" json:"older_process_address,omitempty"` // of the process that limits max_version; empty if the store itself does
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1043,6 +1095,27 @@ func (x *StoreReport) GetIsDiskUnverified() bool {
 		return x.IsDiskUnverified
 	}
 	return false
+}
+
+func (x *StoreReport) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *StoreReport) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *StoreReport) GetOlderProcessAddress() string {
+	if x != nil {
+		return x.OlderProcessAddress
+	}
+	return ""
 }
 
 // FrontierHold is something that has kept keys of a region from being read above bound for a while.
@@ -1417,13 +1490,14 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Info          *ClusterInfo           `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // the newest issued
-	Stores        []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	Regions       []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"` // the system region, then by start key
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Info           *ClusterInfo           `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Timestamp      uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // the newest issued
+	Stores         []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	Regions        []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                     // the system region, then by start key
+	UpgradeBlocker string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"` // why the cluster version is below the latest that the leader supports, for operators
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1482,6 +1556,13 @@ func (x *Status) GetRegions() []*RegionReport {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *Status) GetUpgradeBlocker() string {
+	if x != nil {
+		return x.UpgradeBlocker
+	}
+	return ""
 }
 
 type StoreStatus struct {
@@ -1554,7 +1635,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xa3\x05\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xf5\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1568,7 +1649,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\tis_formed\x18\b \x01(\bR\bisFormed\x12N\n" +
 	"\x14snapshot_protections\x18\t \x03(\v2\x1b.readset.SnapshotProtectionR\x13snapshotProtections\x129\n" +
 	"\x19max_legacy_request_millis\x18\n" +
-	" \x01(\x04R\x16maxLegacyRequestMillis\x12'\n" +
+	" \x01(\x04R\x16maxLegacyRequestMillis\x12%\n" +
+	"\x0eactive_version\x18\x10 \x01(\rR\ractiveVersion\x12)\n" +
+	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12'\n" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
 	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +
@@ -1588,7 +1671,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xf7\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xcf\x04\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -1597,7 +1680,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10protect_snapshot\x18\x05 \x01(\v2\x1b.readset.SnapshotProtectionH\x00R\x0fprotectSnapshot\x12,\n" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
-	"markFormed\x12>\n" +
+	"markFormed\x12)\n" +
+	"\x0frequire_version\x18\n" +
+	" \x01(\rH\x00R\x0erequireVersion\x12+\n" +
+	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"w\n" +
@@ -1617,7 +1703,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
 	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
-	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xa3\x04\n" +
+	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xa3\x05\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1635,7 +1721,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x02id\x18\v \x01(\x04R\x02id\x12\x17\n" +
 	"\abase_id\x18\f \x01(\x04R\x06baseId\x12,\n" +
 	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\x12,\n" +
-	"\x12is_disk_unverified\x18\x0e \x01(\bR\x10isDiskUnverified\"\xfc\x01\n" +
+	"\x12is_disk_unverified\x18\x0e \x01(\bR\x10isDiskUnverified\x12)\n" +
+	"\x10required_version\x18\x0f \x01(\rR\x0frequiredVersion\x12\x1f\n" +
+	"\vmax_version\x18\x10 \x01(\rR\n" +
+	"maxVersion\x122\n" +
+	"\x15older_process_address\x18\x11 \x01(\tR\x13olderProcessAddress\"\xfc\x01\n" +
 	"\fFrontierHold\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x04R\x05bound\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.readset.FrontierHold.ReasonR\x06reason\x12\x1b\n" +
@@ -1670,12 +1760,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\ris_leader_pin\x18\n" +
 	" \x01(\bR\visLeaderPinB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
-	"\rStatusRequest\"\xaf\x01\n" +
+	"\rStatusRequest\"\xd8\x01\n" +
 	"\x06Status\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.readset.ClusterInfoR\x04info\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x06stores\x18\x03 \x03(\v2\x14.readset.StoreStatusR\x06stores\x12/\n" +
-	"\aregions\x18\x04 \x03(\v2\x15.readset.RegionReportR\aregions\"\x90\x01\n" +
+	"\aregions\x18\x04 \x03(\v2\x15.readset.RegionReportR\aregions\x12'\n" +
+	"\x0fupgrade_blocker\x18\x05 \x01(\tR\x0eupgradeBlocker\"\x90\x01\n" +
 	"\vStoreStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.readset.StoreRecordR\x06record\x12%\n" +
 	"\x0esilence_millis\x18\x02 \x01(\x04R\rsilenceMillis\x12,\n" +
@@ -1765,6 +1856,8 @@ func file_cluster_proto_init() {
 		(*SystemRequest_ProtectSnapshot)(nil),
 		(*SystemRequest_SkipToTimestamp)(nil),
 		(*SystemRequest_MarkFormed)(nil),
+		(*SystemRequest_RequireVersion)(nil),
+		(*SystemRequest_ActivateVersion)(nil),
 	}
 	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

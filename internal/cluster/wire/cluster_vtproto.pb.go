@@ -69,6 +69,8 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.ReplicationFactor = m.ReplicationFactor
 	r.IsFormed = m.IsFormed
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
+	r.ActiveVersion = m.ActiveVersion
+	r.RequiredVersion = m.RequiredVersion
 	r.FounderAddress = m.FounderAddress
 	r.AdvertisedAddress = m.AdvertisedAddress
 	r.IsWaitingCopy = m.IsWaitingCopy
@@ -228,6 +230,24 @@ func (m *SystemRequest_MarkFormed) CloneVT() isSystemRequest_Change {
 	return r
 }
 
+func (m *SystemRequest_RequireVersion) CloneVT() isSystemRequest_Change {
+	if m == nil {
+		return (*SystemRequest_RequireVersion)(nil)
+	}
+	r := new(SystemRequest_RequireVersion)
+	r.RequireVersion = m.RequireVersion
+	return r
+}
+
+func (m *SystemRequest_ActivateVersion) CloneVT() isSystemRequest_Change {
+	if m == nil {
+		return (*SystemRequest_ActivateVersion)(nil)
+	}
+	r := new(SystemRequest_ActivateVersion)
+	r.ActivateVersion = m.ActivateVersion
+	return r
+}
+
 func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	if m == nil {
 		return (*ActivateCatalog)(nil)
@@ -314,6 +334,9 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.Id = m.Id
 	r.BaseId = m.BaseId
 	r.IsDiskUnverified = m.IsDiskUnverified
+	r.RequiredVersion = m.RequiredVersion
+	r.MaxVersion = m.MaxVersion
+	r.OlderProcessAddress = m.OlderProcessAddress
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionReport, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +509,7 @@ func (m *Status) CloneVT() *Status {
 	r := new(Status)
 	r.Info = m.Info.CloneVT()
 	r.Timestamp = m.Timestamp
+	r.UpgradeBlocker = m.UpgradeBlocker
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreStatus, len(rhs))
 		for k, v := range rhs {
@@ -643,6 +667,20 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsCatchingUp {
 		i--
@@ -1054,6 +1092,30 @@ func (m *SystemRequest_MarkFormed) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0x40
 	return len(dAtA) - i, nil
 }
+func (m *SystemRequest_RequireVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemRequest_RequireVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequireVersion))
+	i--
+	dAtA[i] = 0x50
+	return len(dAtA) - i, nil
+}
+func (m *SystemRequest_ActivateVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemRequest_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivateVersion))
+	i--
+	dAtA[i] = 0x58
+	return len(dAtA) - i, nil
+}
 func (m *ActivateCatalog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1261,6 +1323,27 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OlderProcessAddress) > 0 {
+		i -= len(m.OlderProcessAddress)
+		copy(dAtA[i:], m.OlderProcessAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OlderProcessAddress)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.MaxVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsDiskUnverified {
 		i--
@@ -1753,6 +1836,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UpgradeBlocker) > 0 {
+		i -= len(m.UpgradeBlocker)
+		copy(dAtA[i:], m.UpgradeBlocker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpgradeBlocker)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Regions) > 0 {
 		for iNdEx := len(m.Regions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Regions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1947,6 +2037,12 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.IsCatchingUp {
 		n += 2
 	}
+	if m.ActiveVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.RequiredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2093,6 +2189,24 @@ func (m *SystemRequest_MarkFormed) SizeVT() (n int) {
 	n += 2
 	return n
 }
+func (m *SystemRequest_RequireVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RequireVersion))
+	return n
+}
+func (m *SystemRequest_ActivateVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
+	return n
+}
 func (m *ActivateCatalog) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2219,6 +2333,16 @@ func (m *StoreReport) SizeVT() (n int) {
 	}
 	if m.IsDiskUnverified {
 		n += 2
+	}
+	if m.RequiredVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
+	if m.MaxVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
+	}
+	l = len(m.OlderProcessAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2371,6 +2495,10 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.UpgradeBlocker)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2967,6 +3095,44 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCatchingUp = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3506,6 +3672,46 @@ func (m *SystemRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxLegacyRequestMillis = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &SystemRequest_RequireVersion{RequireVersion: v}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivateVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &SystemRequest_ActivateVersion{ActivateVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4321,6 +4527,76 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskUnverified = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxVersion", wireType)
+			}
+			m.MaxVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderProcessAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OlderProcessAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5247,6 +5523,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err := m.Regions[len(m.Regions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradeBlocker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpgradeBlocker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

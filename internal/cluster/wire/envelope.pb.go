@@ -78,13 +78,14 @@ type Envelope struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	Kind     Envelope_Kind          `protobuf:"varint,2,opt,name=kind,proto3,enum=readset.Envelope_Kind" json:"kind,omitempty"`
-	// These three describe one hop. A process that sees its own sequence come back as an echo knows
+	// These four describe one hop. A process that sees its own sequence come back as an echo knows
 	// that the link works in both directions.
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // rises with every envelope, from a random value
 	Echo          uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`         // the sequence that the sender last received from the recipient
 	CanRelay      bool   `protobuf:"varint,5,opt,name=can_relay,json=canRelay,proto3" json:"can_relay,omitempty"`
-	Destination   string `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"` // on the hop to a relay: the final recipient
-	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`           // on the hop from a relay: the original sender
+	MaxVersion    uint32 `protobuf:"varint,8,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"` // the highest cluster version that the sender's binary supports
+	Destination   string `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"`                  // on the hop to a relay: the final recipient
+	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`                            // on the hop from a relay: the original sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *Envelope) GetCanRelay() bool {
 	return false
 }
 
+func (x *Envelope) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
 func (x *Envelope) GetDestination() string {
 	if x != nil {
 		return x.Destination
@@ -172,13 +180,15 @@ var File_envelope_proto protoreflect.FileDescriptor
 
 const file_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"\x9b\x02\n" +
+	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"\xbc\x02\n" +
 	"\bEnvelope\x12,\n" +
 	"\bmessages\x18\x01 \x03(\v2\x10.readset.MessageR\bmessages\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.readset.Envelope.KindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1b\n" +
-	"\tcan_relay\x18\x05 \x01(\bR\bcanRelay\x12 \n" +
+	"\tcan_relay\x18\x05 \x01(\bR\bcanRelay\x12\x1f\n" +
+	"\vmax_version\x18\b \x01(\rR\n" +
+	"maxVersion\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\".\n" +
 	"\x04Kind\x12\b\n" +

@@ -28,6 +28,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Sequence = m.Sequence
 	r.Echo = m.Echo
 	r.CanRelay = m.CanRelay
+	r.MaxVersion = m.MaxVersion
 	r.Destination = m.Destination
 	r.Source = m.Source
 	if rhs := m.Messages; rhs != nil {
@@ -77,6 +78,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Source) > 0 {
 		i -= len(m.Source)
@@ -163,6 +169,9 @@ func (m *Envelope) SizeVT() (n int) {
 	l = len(m.Source)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -372,6 +381,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Source = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxVersion", wireType)
+			}
+			m.MaxVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

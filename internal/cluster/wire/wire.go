@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -79,6 +80,11 @@ func (c *ClusterInfo) CountActiveStores() (count int) {
 		}
 	}
 	return count
+}
+
+// GetClusterVersion returns the version whose formats and messages may be used. c may be nil.
+func (c *ClusterInfo) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Decode(c.GetActiveVersion())
 }
 
 // IsNewer reports whether c supersedes other, which may be nil.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/readset/readset/internal/base/durable"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/mesh"
 	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/storage"
@@ -46,6 +47,8 @@ type Options struct {
 	Zone            string
 	BlockCacheBytes int64
 	Tuning          storage.Tuning
+	// MaxClusterVersion is storage.Config.MaxClusterVersion.
+	MaxClusterVersion clusterversion.Version
 	// DrainTimeout is how long Stop may take to hand over the node's leaderships.
 	DrainTimeout time.Duration
 	Logger       *slog.Logger // may be nil
@@ -193,6 +196,7 @@ func (d *Daemon) startInstance() (*instance, error) {
 	d.registry.Store(registry)
 	running.node, err = storage.Start(storage.Config{
 		Host: system, Mesh: running.mesh, Engine: running.engine, Address: network.Address, Zone: options.Zone,
+		Connections: carrier, MaxClusterVersion: options.MaxClusterVersion,
 		CheckAddress:  func(storeID uint64) error { return checkAdvertisedAddress(options, storeID, addressProbeTimeout) },
 		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Registerer: registry, Tuning: options.Tuning,
 		OnFailure: func(err error) {

@@ -9,7 +9,8 @@ import (
 
 //go:generate buf generate
 
-// Version is the version of everything that a storage node writes. It also reads every earlier one.
+// Version is the format to which a storage node migrates older data as it reads it. It never rises again: package
+// clusterversion numbers all later formats.
 const Version = 2
 
 func convertAll[From, To any](elements []From, convert func(From) To) (converted []To) {
@@ -101,6 +102,7 @@ func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: NewRegion(c.SystemRegion), Stores: convertAll(c.Stores, NewStoreRecord), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, newSnapshotProtection), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion,
 	}
 }
 
@@ -110,6 +112,7 @@ func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: c.SystemRegion.ToWire(), Stores: convertAll(c.Stores, (*StoreRecord).toWire), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, (*SnapshotProtection).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion,
 	}
 }
 
@@ -132,6 +135,10 @@ func NewSystemChange(request *wire.SystemRequest) *SystemChange {
 		stored.Change = &SystemChange_SkipToTimestamp{change.SkipToTimestamp}
 	case *wire.SystemRequest_MarkFormed:
 		stored.Change = &SystemChange_MarkFormed{change.MarkFormed}
+	case *wire.SystemRequest_RequireVersion:
+		stored.Change = &SystemChange_RequireVersion{change.RequireVersion}
+	case *wire.SystemRequest_ActivateVersion:
+		stored.Change = &SystemChange_ActivateVersion{change.ActivateVersion}
 	}
 	return stored
 }

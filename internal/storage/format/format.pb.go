@@ -23,7 +23,7 @@ const (
 
 type StoreIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // 1, 2, or the required cluster version once that is above clusterversion.Initial
 	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Boots         []*Boot                `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"` // every finished boot, in order, with its final sync_count
 	unknownFields protoimpl.UnknownFields
@@ -2322,6 +2322,8 @@ type SystemChange struct {
 	//	*SystemChange_SkipToTimestamp
 	//	*SystemChange_RaiseCeiling
 	//	*SystemChange_MarkFormed
+	//	*SystemChange_RequireVersion
+	//	*SystemChange_ActivateVersion
 	Change                 isSystemChange_Change `protobuf_oneof:"change"`
 	MaxLegacyRequestMillis *uint64               `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -2437,6 +2439,24 @@ func (x *SystemChange) GetMarkFormed() bool {
 	return false
 }
 
+func (x *SystemChange) GetRequireVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*SystemChange_RequireVersion); ok {
+			return x.RequireVersion
+		}
+	}
+	return 0
+}
+
+func (x *SystemChange) GetActivateVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*SystemChange_ActivateVersion); ok {
+			return x.ActivateVersion
+		}
+	}
+	return 0
+}
+
 func (x *SystemChange) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil && x.MaxLegacyRequestMillis != nil {
 		return *x.MaxLegacyRequestMillis
@@ -2480,6 +2500,14 @@ type SystemChange_MarkFormed struct {
 	MarkFormed bool `protobuf:"varint,8,opt,name=mark_formed,json=markFormed,proto3,oneof"`
 }
 
+type SystemChange_RequireVersion struct {
+	RequireVersion uint32 `protobuf:"varint,10,opt,name=require_version,json=requireVersion,proto3,oneof"`
+}
+
+type SystemChange_ActivateVersion struct {
+	ActivateVersion uint32 `protobuf:"varint,11,opt,name=activate_version,json=activateVersion,proto3,oneof"`
+}
+
 func (*SystemChange_Join) isSystemChange_Change() {}
 
 func (*SystemChange_SetStoreState) isSystemChange_Change() {}
@@ -2495,6 +2523,10 @@ func (*SystemChange_SkipToTimestamp) isSystemChange_Change() {}
 func (*SystemChange_RaiseCeiling) isSystemChange_Change() {}
 
 func (*SystemChange_MarkFormed) isSystemChange_Change() {}
+
+func (*SystemChange_RequireVersion) isSystemChange_Change() {}
+
+func (*SystemChange_ActivateVersion) isSystemChange_Change() {}
 
 type ActivateCatalog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2698,6 +2730,8 @@ type SystemState struct {
 	NextRegionId        uint64                 `protobuf:"varint,8,opt,name=next_region_id,json=nextRegionId,proto3" json:"next_region_id,omitempty"`
 	Stores              []*StoreRecord         `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
 	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,10,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
+	ActiveVersion       uint32                 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"` // see wire.ClusterInfo
+	RequiredVersion     uint32                 `protobuf:"varint,12,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2802,6 +2836,20 @@ func (x *SystemState) GetSnapshotProtections() []*SnapshotProtection {
 	return nil
 }
 
+func (x *SystemState) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *SystemState) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
 // ClusterInfo is the newest wire.ClusterInfo that the store has seen.
 type ClusterInfo struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -2815,6 +2863,8 @@ type ClusterInfo struct {
 	IsFormed               bool                   `protobuf:"varint,8,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"`
 	SnapshotProtections    []*SnapshotProtection  `protobuf:"bytes,9,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	MaxLegacyRequestMillis uint64                 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
+	ActiveVersion          uint32                 `protobuf:"varint,16,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	RequiredVersion        uint32                 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2915,6 +2965,20 @@ func (x *ClusterInfo) GetSnapshotProtections() []*SnapshotProtection {
 func (x *ClusterInfo) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil {
 		return x.MaxLegacyRequestMillis
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
 	}
 	return 0
 }
@@ -3414,7 +3478,7 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x121\n" +
-	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xb9\x04\n" +
+	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\x91\x05\n" +
 	"\fSystemChange\x121\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\x04join\x12E\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -3424,7 +3488,10 @@ const file_format_proto_rawDesc = "" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12%\n" +
 	"\rraise_ceiling\x18\a \x01(\x04H\x00R\fraiseCeiling\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
-	"markFormed\x12>\n" +
+	"markFormed\x12)\n" +
+	"\x0frequire_version\x18\n" +
+	" \x01(\rH\x00R\x0erequireVersion\x12+\n" +
+	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"V\n" +
@@ -3441,7 +3508,7 @@ const file_format_proto_rawDesc = "" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xa6\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xf8\x03\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -3455,7 +3522,9 @@ const file_format_proto_rawDesc = "" +
 	"\x0enext_region_id\x18\b \x01(\x04R\fnextRegionId\x123\n" +
 	"\x06stores\x18\t \x03(\v2\x1b.readset.format.StoreRecordR\x06stores\x12U\n" +
 	"\x14snapshot_protections\x18\n" +
-	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\"\xeb\x03\n" +
+	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
+	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
+	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\"\xbd\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -3469,7 +3538,9 @@ const file_format_proto_rawDesc = "" +
 	"\tis_formed\x18\b \x01(\bR\bisFormed\x12U\n" +
 	"\x14snapshot_protections\x18\t \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x129\n" +
 	"\x19max_legacy_request_millis\x18\n" +
-	" \x01(\x04R\x16maxLegacyRequestMillis\"r\n" +
+	" \x01(\x04R\x16maxLegacyRequestMillis\x12%\n" +
+	"\x0eactive_version\x18\x10 \x01(\rR\ractiveVersion\x12)\n" +
+	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\"r\n" +
 	"\x19LegacyPreparedTransaction\x127\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1d.readset.format.LegacyPrepareR\aprepare\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xfb\x02\n" +
@@ -3638,6 +3709,8 @@ func file_format_proto_init() {
 		(*SystemChange_SkipToTimestamp)(nil),
 		(*SystemChange_RaiseCeiling)(nil),
 		(*SystemChange_MarkFormed)(nil),
+		(*SystemChange_RequireVersion)(nil),
+		(*SystemChange_ActivateVersion)(nil),
 	}
 	file_format_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}

@@ -946,6 +946,24 @@ func (m *SystemChange_MarkFormed) CloneVT() isSystemChange_Change {
 	return r
 }
 
+func (m *SystemChange_RequireVersion) CloneVT() isSystemChange_Change {
+	if m == nil {
+		return (*SystemChange_RequireVersion)(nil)
+	}
+	r := new(SystemChange_RequireVersion)
+	r.RequireVersion = m.RequireVersion
+	return r
+}
+
+func (m *SystemChange_ActivateVersion) CloneVT() isSystemChange_Change {
+	if m == nil {
+		return (*SystemChange_ActivateVersion)(nil)
+	}
+	r := new(SystemChange_ActivateVersion)
+	r.ActivateVersion = m.ActivateVersion
+	return r
+}
+
 func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	if m == nil {
 		return (*ActivateCatalog)(nil)
@@ -1020,6 +1038,8 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.SkippedTo = m.SkippedTo
 	r.CatalogVersion = m.CatalogVersion
 	r.NextRegionId = m.NextRegionId
+	r.ActiveVersion = m.ActiveVersion
+	r.RequiredVersion = m.RequiredVersion
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -1058,6 +1078,8 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.ReplicationFactor = m.ReplicationFactor
 	r.IsFormed = m.IsFormed
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
+	r.ActiveVersion = m.ActiveVersion
+	r.RequiredVersion = m.RequiredVersion
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -3546,6 +3568,30 @@ func (m *SystemChange_MarkFormed) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x40
 	return len(dAtA) - i, nil
 }
+func (m *SystemChange_RequireVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemChange_RequireVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequireVersion))
+	i--
+	dAtA[i] = 0x50
+	return len(dAtA) - i, nil
+}
+func (m *SystemChange_ActivateVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemChange_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivateVersion))
+	i--
+	dAtA[i] = 0x58
+	return len(dAtA) - i, nil
+}
 func (m *ActivateCatalog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3731,6 +3777,16 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.SnapshotProtections) > 0 {
 		for iNdEx := len(m.SnapshotProtections) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SnapshotProtections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3833,6 +3889,20 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MaxLegacyRequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLegacyRequestMillis))
@@ -5194,6 +5264,24 @@ func (m *SystemChange_MarkFormed) SizeVT() (n int) {
 	n += 2
 	return n
 }
+func (m *SystemChange_RequireVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RequireVersion))
+	return n
+}
+func (m *SystemChange_ActivateVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
+	return n
+}
 func (m *ActivateCatalog) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5298,6 +5386,12 @@ func (m *SystemState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ActiveVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.RequiredVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5345,6 +5439,12 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.MaxLegacyRequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLegacyRequestMillis))
+	}
+	if m.ActiveVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.RequiredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11028,6 +11128,46 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxLegacyRequestMillis = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &SystemChange_RequireVersion{RequireVersion: v}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivateVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &SystemChange_ActivateVersion{ActivateVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11643,6 +11783,44 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11932,6 +12110,44 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLegacyRequestMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

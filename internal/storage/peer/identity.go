@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
@@ -56,8 +57,8 @@ func LoadIdentity(d *disk.Disk, newRandomID func() uint64) (*Identity, error) {
 	if !d.Load(keys.StoreIdentity, i.stored) {
 		i.stored.StoreId = newRandomID()
 	}
-	if version := i.stored.FormatVersion; version > format.Version {
-		return nil, fmt.Errorf("the store has format version %d, and this release reads only versions up to %d", version, format.Version)
+	if version := i.GetRequiredVersion(); version > clusterversion.Latest {
+		return nil, fmt.Errorf("the store requires cluster version %d, and this binary supports only versions up to %d; run a newer binary", version, clusterversion.Latest)
 	}
 	positions := &format.StorePositions{}
 	d.Load(keys.StorePositions, positions)
@@ -90,7 +91,7 @@ func (i *Identity) StartBoot(d *disk.Disk) error {
 	if i.durable != nil {
 		i.stored.Boots = append(i.stored.Boots, toStoredBoot(i.durable))
 	}
-	i.stored.FormatVersion = format.Version
+	i.stored.FormatVersion = max(i.stored.FormatVersion, format.Version)
 	i.durable = &wire.Boot{Number: uint64(len(i.stored.Boots)) + 1, Id: i.bootID, SyncCount: 1}
 	d.Put(keys.StoreIdentity, i.stored)
 	i.WriteCheckpoint(d)
@@ -99,6 +100,19 @@ func (i *Identity) StartBoot(d *disk.Disk) error {
 
 // GetFormatVersion returns the version of the last boot, which StartBoot raises.
 func (i *Identity) GetFormatVersion() uint32 { return i.stored.FormatVersion }
+
+// GetRequiredVersion returns the cluster version that a binary must support to open the store.
+func (i *Identity) GetRequiredVersion() clusterversion.Version {
+	return clusterversion.Decode(i.stored.FormatVersion)
+}
+
+// RequireVersion raises GetRequiredVersion in the disk's batch. It must not run concurrently with that method.
+func (i *Identity) RequireVersion(d *disk.Disk, version clusterversion.Version) {
+	if version > i.GetRequiredVersion() {
+		i.stored.FormatVersion = uint32(version)
+		d.Put(keys.StoreIdentity, i.stored)
+	}
+}
 
 // GetStoreID returns the id that the disk got when it was formatted.
 func (i *Identity) GetStoreID() uint64 { return i.stored.StoreId }

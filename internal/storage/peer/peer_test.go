@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
@@ -154,9 +155,9 @@ func TestOnlyAnOldDiskIsRefused(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	d := disk.New(engine.NewMemory(host.NewSystem(), nil))
-	d.Put(keys.StoreIdentity, &format.StoreIdentity{FormatVersion: format.Version + 1, StoreId: 1})
+	d.Put(keys.StoreIdentity, &format.StoreIdentity{FormatVersion: uint32(clusterversion.Latest + 1), StoreId: 1})
 	_, err := LoadIdentity(d, random.Uint64)
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "the store requires cluster version")
 }
 
 func TestSyncInFlightIsNotReported(t *testing.T) {

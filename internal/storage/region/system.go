@@ -48,6 +48,7 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 		ClusterId: system.ClusterId, SystemTerm: term, Version: s.GetClusterInfoVersion(), SystemLeaderAddress: leaderAddress,
 		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
 		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
+		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion,
 	}
 	return info.ToWire()
 }
@@ -78,6 +79,11 @@ func changeClusterInfo(system *format.SystemState, request *format.SystemChange)
 	switch change := request.Change.(type) {
 	case *format.SystemChange_MarkFormed:
 		system.IsFormed = true
+	case *format.SystemChange_RequireVersion:
+		system.RequiredVersion = max(system.RequiredVersion, change.RequireVersion)
+	case *format.SystemChange_ActivateVersion:
+		system.RequiredVersion = max(system.RequiredVersion, change.ActivateVersion) // an older binary may have skipped RequireVersion
+		system.ActiveVersion = max(system.ActiveVersion, change.ActivateVersion)
 	case *format.SystemChange_Join:
 		joined := change.Join.CloneVT()
 		for _, store := range system.Stores {

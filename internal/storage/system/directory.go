@@ -49,6 +49,7 @@ type Directory struct {
 	planTime    time.Duration
 	planVersion uint64        // of the system state at planTime
 	changeTime  time.Duration // of the last operation, or change that may call for one
+	upgrade     upgradeState
 }
 
 type receivedReport struct {
@@ -176,6 +177,7 @@ func (d *Directory) isPlanDue() bool {
 func (d *Directory) Tick(now time.Duration) {
 	system := d.Info
 	d.now = now
+	d.continueUpgrade()
 	interval := max(planInterval, time.Duration(len(d.regions))*time.Second/maxPlanRate)
 	if now-d.planTime < interval || system.IsFormed && (now-d.startTime < placement.SuspectSilence || !d.isPlanDue()) {
 		return
@@ -201,9 +203,12 @@ func (d *Directory) Tick(now time.Duration) {
 	legacyMillis := findMaxLegacyRequestMillis(view.Regions)
 	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) ||
 		system.IsFormed && legacyMillis != nil && *legacyMillis < system.MaxLegacyRequestMillis {
-		request := &wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}, MaxLegacyRequestMillis: legacyMillis}
-		d.send(system.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}})
+		d.sendSystemRequest(&wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}, MaxLegacyRequestMillis: legacyMillis})
 	}
+}
+
+func (d *Directory) sendSystemRequest(request *wire.SystemRequest) {
+	d.send(d.Info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}})
 }
 
 // findMaxLegacyRequestMillis returns the highest of the sorted reports, or nil unless leaders have reported one for every key.
@@ -233,7 +238,7 @@ func (d *Directory) AnswerStatusRequest(timestamp kv.Timestamp, now time.Duratio
 }
 
 func (d *Directory) getStatus(timestamp kv.Timestamp) *wire.Status {
-	status := &wire.Status{Info: d.Info, Timestamp: timestamp, Regions: d.mergeReports()}
+	status := &wire.Status{Info: d.Info, Timestamp: timestamp, Regions: d.mergeReports(), UpgradeBlocker: d.upgrade.blocker}
 	for _, store := range d.Info.Stores {
 		entry := &wire.StoreStatus{Record: store, SilenceMillis: uint64(d.getSilence(store.Id).Milliseconds())}
 		if report := d.reports[store.Id].StoreReport; report != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
@@ -90,6 +91,10 @@ func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Me
 	}
 	if activation := request.GetActivateCatalog(); activation != nil && !activation.IsExplicit {
 		reply(wire.NewFailure(wire.Failure_INVALID, "a process of an earlier release cannot deploy or restore; upgrade it, or deploy through an upgraded server").ToMessage())
+		return
+	}
+	if version := max(request.GetRequireVersion(), request.GetActivateVersion()); version > uint32(clusterversion.Latest) {
+		reply(wire.NewFailure(wire.Failure_INVALID, "cluster version %d exceeds the latest, which is %d", version, clusterversion.Latest).ToMessage())
 		return
 	}
 	change := format.NewSystemChange(request)

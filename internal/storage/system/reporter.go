@@ -69,6 +69,7 @@ type StoreState struct {
 	// IsChanged means that a replica's placement has changed since the last tick.
 	IsChanged    bool
 	ListReplicas func() []*ReplicaStatus
+	Versions     StoreVersions
 }
 
 // Reporter joins its store to the cluster, and tells the system leader about its replicas. It is not safe for
@@ -173,6 +174,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 	report := &wire.StoreReport{
 		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
 		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified || state.IsRecovering,
+		RequiredVersion: uint32(state.Versions.Required), MaxVersion: uint32(state.Versions.Limit.MaxVersion), OlderProcessAddress: state.Versions.Limit.Address,
 	}
 	r.startReport(report)
 	auditSampleSize := min(max(clusterAuditCount/max(r.info.CountActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)

@@ -55,7 +55,11 @@ func getCommand(t *testing.T, arguments ...string) []string {
 
 // runCommand returns the standard output of a readset command, and its standard error in the error.
 func runCommand(t *testing.T, arguments ...string) (string, error) {
-	arguments = getCommand(t, arguments...)
+	return runProgram(t, getCommand(t, arguments...)...)
+}
+
+// runProgram is runCommand for the executable arguments[0].
+func runProgram(t *testing.T, arguments ...string) (string, error) {
 	output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = errors.Join(err, errors.New(string(exit.Stderr)))

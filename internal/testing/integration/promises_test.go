@@ -68,7 +68,7 @@ func startListLoad(c *testCluster) *listLoad {
 	for _, list := range allLists {
 		split = append(split, "--at", strconv.Quote(list))
 	}
-	_, err := runCommand(c.t, "deploy", "--app", appDirectory, "--url", c.Servers[0].URL, "--admin-token-file", c.GetPath(localcluster.AdminTokenFile))
+	_, err := runProgram(c.t, c.Servers[0].Command[0], "deploy", "--app", appDirectory, "--url", c.Servers[0].URL, "--admin-token-file", c.GetPath(localcluster.AdminTokenFile))
 	require.NoError(c.t, err)
 	c.requireAdminCommand(split...)
 
@@ -209,6 +209,15 @@ func (l *listLoad) stopAndReadLists() map[string][]string {
 	return finalLists
 }
 
+func (l *listLoad) stopAndCheckHistory() (records []record, finalLists map[string][]string) {
+	finalLists = l.stopAndReadLists()
+	records = l.getRecords()
+	if violations := checkHistory(records, finalLists); violations != nil {
+		l.t.Fatalf("%d violations, starting with:\n%s", len(violations), strings.Join(violations[:min(10, len(violations))], "\n"))
+	}
+	return records, finalLists
+}
+
 type nodeFault struct {
 	name        string
 	inject      func(*localcluster.Node)
@@ -289,12 +298,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			}
 		}
 	}
-	finalLists := load.stopAndReadLists()
-	records := load.getRecords()
-	if violations := checkHistory(records, finalLists); violations != nil {
-		t.Fatalf("%d violations, starting with:\n%s", len(violations), strings.Join(violations[:min(10, len(violations))], "\n"))
-	}
-
+	records, finalLists := load.stopAndCheckHistory()
 	counts := countCases(records)
 	t.Logf("checked %d faults, %d scheduled mutations and these records: %v", faultCount, len(finalLists[busyJobList])+load.probeCount, counts)
 	for _, name := range []string{"result", "delta", "unchanged", "error", "repeated reply", "thrown mutation", "canceled job"} {

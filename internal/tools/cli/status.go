@@ -66,6 +66,11 @@ func printStatus(session *adminSession, cluster *health.Cluster) error {
 
 func printRegionSummary(session *adminSession, cluster *health.Cluster) {
 	session.printLine("Regions: %d, with %s each", cluster.RegionCount, english.Plural(cluster.ReplicationFactor, "replica", ""))
+	if cluster.UpgradeBlocker == "" {
+		session.printLine("Cluster version: %d", cluster.ClusterVersion)
+	} else {
+		session.printLine("Cluster version: %d, since %s", cluster.ClusterVersion, cluster.UpgradeBlocker)
+	}
 	session.printLine("Oracle: %s, at timestamp %d", cluster.OracleLeader, cluster.Timestamp)
 	if len(cluster.FrontierHolders) == 0 {
 		session.printLine("Frontiers: none is held")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/cluster/certs"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/storage/daemon"
 	"github.com/readset/readset/internal/storage/engine"
@@ -60,6 +61,7 @@ func newStorageCommand() *cobra.Command {
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&s.node.Tuning.RequestRetention, "request-retention", 0, "how long after its creation a request can be retried (default 24h)")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
+	flags.Uint32Var((*uint32)(&s.node.MaxClusterVersion), "max-cluster-version", uint32(clusterversion.Latest), "keeps the cluster version from rising above this, so that an upgrade can still be rolled back")
 	flags.StringVar(&s.httpAddress, "http-listen", "", "host:port for /metrics, /healthz and /debug/pprof; beyond loopback it is HTTPS and needs --certs-dir")
 	flags.StringVar(&s.adminTokenFile, "admin-token-file", "", "file with the admin token, which /debug/pprof needs (default: READSET_ADMIN_TOKEN)")
 	return command
@@ -71,6 +73,9 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
 	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 {
 		return errors.New("--version-retention, --request-retention and --repair-delay must not be negative")
+	}
+	if version := s.node.MaxClusterVersion; version < clusterversion.Initial || version > clusterversion.Latest {
+		return fmt.Errorf("--max-cluster-version is %d; this binary supports versions %d to %d", version, clusterversion.Initial, clusterversion.Latest)
 	}
 	registry := newProcessRegistry()
 	if s.node.Network, err = s.getTransportOptions(registry); err != nil {

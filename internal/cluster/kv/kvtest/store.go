@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -28,20 +29,22 @@ type version struct {
 type Store struct {
 	host host.Host
 
-	mutex     sync.Mutex
-	newest    kv.Stamp
-	versions  btree.Map[string, []version] // in ascending timestamp order
-	requests  map[[16]byte]kv.CommittedRequest
-	readCount int
-	feed      feed
+	mutex          sync.Mutex
+	newest         kv.Stamp
+	versions       btree.Map[string, []version] // in ascending timestamp order
+	requests       map[[16]byte]kv.CommittedRequest
+	readCount      int
+	clusterVersion clusterversion.Version
+	feed           feed
 }
 
 // NewStore returns an empty store.
 func NewStore(h host.Host) *Store {
 	return &Store{
-		host:     h,
-		newest:   kv.Stamp{Timestamp: kv.Timestamp(h.WallClock().UnixMicro())},
-		requests: map[[16]byte]kv.CommittedRequest{},
+		host:           h,
+		newest:         kv.Stamp{Timestamp: kv.Timestamp(h.WallClock().UnixMicro())},
+		requests:       map[[16]byte]kv.CommittedRequest{},
+		clusterVersion: clusterversion.Latest,
 	}
 }
 
@@ -57,6 +60,20 @@ func (s *Store) GetReadCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.readCount
+}
+
+// SetClusterVersion replaces the default, which is clusterversion.Latest.
+func (s *Store) SetClusterVersion(version clusterversion.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clusterVersion = version
+}
+
+// GetClusterVersion implements kv.Store.
+func (s *Store) GetClusterVersion() clusterversion.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.clusterVersion
 }
 
 // GetFreshStamp implements kv.Store.

@@ -1,0 +1,34 @@
+// Package clusterversion numbers the stored formats and the messages that the processes of one cluster may use.
+//
+// The system region stores the cluster version, and raises it in two steps. It first raises the required version. A store
+// that learns of the required version writes it to its disk, so that no older binary opens the store, and from then on
+// refuses every process that does not support it. Once every store has reported that, the cluster version follows. So code
+// that reads a cluster version of at least V may use what V added, whichever process receives or reads it. A process must
+// accept all formats and messages up to Latest at any time, since another process may learn of a version before it does.
+//
+// docs/upgrades.md has the operator's view, and journal/cluster-version.md the design.
+package clusterversion
+
+// Version only rises in a cluster.
+type Version uint32
+
+// To add a version, add a line above end. Never reorder or remove a line.
+const (
+	// Initial is the version of the processes and clusters that name none. It equals their version of the node protocol.
+	Initial Version = iota + 3
+	// Versioned means that every process names the version that it supports.
+	Versioned
+	end
+
+	// Latest is the highest version that this binary supports. A new cluster starts at it.
+	Latest = end - 1
+)
+
+// Decode converts a field of a message or of a stored record, which is 0 if its writer knew no versions.
+func Decode(field uint32) Version { return max(Version(field), Initial) }
+
+// Process is a process and the highest version that it supports.
+type Process struct {
+	Address    string
+	MaxVersion Version
+}
