@@ -37,6 +37,7 @@ func (c *cluster) isAboutToSplit(r *region) bool {
 }
 
 func (c *cluster) spreadHotRegions() {
+	var unmoved []*region
 	for index := range c.regions {
 		r := &c.regions[index]
 		if !r.history.isHot || !r.isBalanceable() || !r.copyset.isWellFormed || !r.copyset.isStable {
@@ -49,6 +50,30 @@ func (c *cluster) spreadHotRegions() {
 				leader = r.leader
 			}
 			c.issueOperation(r, target, leader)
+		} else {
+			unmoved = append(unmoved, r)
+		}
+	}
+	c.issueTransferPairs(unmoved)
+}
+
+// issueTransferPairs transfers a hot region to a store that in turn transfers one of its own hot regions, where neither
+// transfer would help by itself.
+func (c *cluster) issueTransferPairs(hotRegions []*region) {
+	regionsByLeader := map[*store][]*region{}
+	for _, r := range hotRegions {
+		regionsByLeader[r.leader] = append(regionsByLeader[r.leader], r)
+	}
+	for _, first := range hotRegions {
+		for _, middle := range first.copyset.stores {
+			for _, second := range regionsByLeader[middle] {
+				sourceRate, last := first.leader.hotRates.led, findLeastHotLeader(second.copyset)
+				if first.isIdle && second.isIdle && middle != first.leader && last != middle &&
+					first.relieves(sourceRate, middle.hotRates.led-second.getHotRate()) && second.relieves(sourceRate, last.hotRates.led) {
+					c.issueOperation(second, second.copyset, last)
+					c.issueOperation(first, first.copyset, middle)
+				}
+			}
 		}
 	}
 }

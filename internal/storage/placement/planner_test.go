@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 var (
@@ -274,7 +273,7 @@ func TestSpreadsHotRegionsWithoutOscillation(t *testing.T) {
 
 // Each store has three hot replicas, so no copy relieves one. Store 0 leads two hot regions, and store 4, which leads none, is
 // a voter of neither. Spreading them takes two transfers of leadership, and the first relieves no store.
-func TestKnownIssueHotLeadersStopAtALocalOptimum(t *testing.T) {
+func TestHotLeadersSpreadThroughAPairOfTransfers(t *testing.T) {
 	voterIndexes := [][]int{{0, 1, 2}, {0, 1, 3}, {1, 0, 4}, {3, 2, 4}, {2, 3, 4}} // the leader first
 	m := newSettledModel(t, oneZone, len(voterIndexes), 35)
 	hotRegions := m.view.Regions[len(m.view.Regions)-len(voterIndexes):]
@@ -288,11 +287,7 @@ func TestKnownIssueHotLeadersStopAtALocalOptimum(t *testing.T) {
 	m.planner = New(m.planner.options) // without the history in which these regions were cold
 	m.settle()
 	m.view.Regions = hotRegions
-	var violation error
-	if leaderCount := slices.Max(slices.Collect(maps.Values(m.countLeaders()))); leaderCount > 1 {
-		violation = fmt.Errorf("one store leads %v of the %d hot regions", leaderCount, len(hotRegions))
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.EqualValues(t, 1, slices.Max(slices.Collect(maps.Values(m.countLeaders()))))
 }
 
 func TestLargeHotRegionMaySplitBeforeItIsCopied(t *testing.T) {
