@@ -1,4 +1,4 @@
-.PHONY: build generate generate-protobuf test test-go test-race test-typescript test-alternatives test-alerts lint
+.PHONY: build generate generate-protobuf test test-go test-race test-typescript test-alternatives test-alerts test-upgrade lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
@@ -40,6 +40,15 @@ test-typescript: node_modules/.package-lock.json
 test-alternatives:
 	go build -C bench/alternatives -o ../../bin/etcd go.etcd.io/etcd/server/v3
 	PATH="$(CURDIR)/bin:$$PATH" go test -C bench/alternatives ./...
+
+# Upgrades a cluster of the previous release under checked load. It needs the Git history.
+PREVIOUS_RELEASE := d8c76a2
+test-upgrade: node_modules/.package-lock.json bin/readset-$(PREVIOUS_RELEASE)
+	go test -count 1 -tags rollingupgrade ./internal/testing/integration -v -run TestRollingUpgrade -previous-binary "$(CURDIR)/bin/readset-$(PREVIOUS_RELEASE)"
+
+bin/readset-$(PREVIOUS_RELEASE):
+	source_directory=$$(mktemp -d) && trap 'rm -rf "$$source_directory"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -xC "$$source_directory" && \
+		CGO_ENABLED=0 go build -C "$$source_directory" -o "$(CURDIR)/$@" ./cmd/readset
 
 # Needs promtool, from Prometheus.
 test-alerts:

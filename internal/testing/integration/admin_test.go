@@ -11,11 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
 // health is the output of "readset status --json".
 type health struct {
+	ClusterVersion  clusterversion.Version
+	UpgradeBlocker  string
 	Healthy         bool
 	Problems        []string
 	OracleLeader    string

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
-	"github.com/readset/readset/internal/cluster/health"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -27,17 +26,12 @@ func TestRollingUpgrade(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Command: []string{*previousBinary}, StorageNodeCount: 3, ServerCount: 2})
 	load := startListLoad(c)
 	load.waitForProgress()
-	inspect := func() *health.Cluster {
-		cluster, err := health.Inspect(c.client, testTimeout)
-		require.NoError(t, err)
-		return cluster
-	}
 	restartWith := func(binary string, node *localcluster.Node, stop func(*localcluster.Node)) {
 		node.Command[0] = binary
 		load.runFault(nodeFault{"the restart of " + node.Name, stop, func() []*localcluster.Node { return []*localcluster.Node{node} }})
-		waitUntil(t, "the cluster is healthy", func() bool { return inspect().IsHealthy })
+		waitUntil(t, "the cluster is healthy", func() bool { return c.getHealth().IsHealthy })
 	}
-	previousVersion := inspect().ClusterVersion
+	previousVersion := c.getHealth().ClusterVersion
 
 	for index, node := range c.StorageNodes {
 		restartWith(currentBinary, node, (*localcluster.Node).Stop)
@@ -48,15 +42,15 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	restartWith(currentBinary, c.Servers[0], (*localcluster.Node).Stop)
 	time.Sleep(8 * time.Second) // above the delay with which the version rises
-	require.Equal(t, previousVersion, inspect().ClusterVersion)
-	require.Contains(t, inspect().UpgradeBlocker, "upgrade or stop it")
+	require.Equal(t, previousVersion, c.getHealth().ClusterVersion)
+	require.Contains(t, c.getHealth().UpgradeBlocker, "upgrade or stop it")
 	for _, binary := range []string{*previousBinary, currentBinary} {
 		restartWith(binary, c.StorageNodes[0], (*localcluster.Node).Kill)
 		restartWith(binary, c.Servers[0], (*localcluster.Node).Kill)
 	}
 
 	restartWith(currentBinary, c.Servers[1], (*localcluster.Node).Stop)
-	waitUntil(t, "the cluster version has risen", func() bool { return inspect().ClusterVersion == clusterversion.Latest })
+	waitUntil(t, "the cluster version has risen", func() bool { return c.getHealth().ClusterVersion == clusterversion.Latest })
 	load.waitForProgress()
 
 	_, err := runProgram(t, *previousBinary, "status", "--timeout", "2s", "--join", strings.Join(c.GetStorageAddresses(), ","))
