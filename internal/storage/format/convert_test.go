@@ -67,6 +67,9 @@ func TestConversionsKeepEveryField(t *testing.T) {
 	for index := range fields.Len() {
 		if request, field := (&wire.SystemRequest{}), fields.Get(index); field.Name() != "raise_ceiling" {
 			request.ProtoReflect().Set(field, fillValue(request.ProtoReflect().NewField(field), new(int)))
+			if activation := request.GetActivateCatalog(); activation != nil {
+				activation.IsExplicit = false // only the leader checks it
+			}
 			requireSameBytes(t, request, NewSystemChange(request))
 		}
 	}

@@ -29,7 +29,7 @@ func TestRollingUpgrade(t *testing.T) {
 	restartWith := func(binary string, node *localcluster.Node, stop func(*localcluster.Node)) {
 		node.Command[0] = binary
 		load.runFault(nodeFault{"the restart of " + node.Name, stop, func() []*localcluster.Node { return []*localcluster.Node{node} }})
-		waitUntil(t, "the cluster is healthy", func() bool { return c.getHealth().IsHealthy })
+		waitUntil(t, "the cluster is healthy", func() bool { return c.getHealth().Healthy })
 	}
 	previousVersion := c.getHealth().ClusterVersion
 
