@@ -31,6 +31,7 @@ type request struct {
 	onDone       func(Result, error)
 	stopWatching func() bool
 	isInFlight   bool
+	hasCallerID  bool      // the caller chose line.RequestID, so another call may commit it
 	isInDoubt    bool      // an earlier attempt may have committed
 	identity     *identity // of the caller, or nil until GetToken has first returned
 	lastError    *Error
@@ -49,7 +50,9 @@ func (c *Client) Mutate(ctx context.Context, functionName string, arguments any)
 	return c.MutateWithRequestID(ctx, functionName, arguments, "")
 }
 
-// MutateWithRequestID is Mutate with the caller's own UUIDv7, which another process can retry.
+// MutateWithRequestID is Mutate with the caller's own UUIDv7, which another process can retry. A
+// call that ends without a final answer fails with "outcome_unknown", even if it sent nothing, since
+// another call with requestID may commit.
 func (c *Client) MutateWithRequestID(ctx context.Context, functionName string, arguments any, requestID string) (Result, error) {
 	return c.waitForReply(ctx, protocol.Request{Type: protocol.TypeMutation, RequestID: requestID}, functionName, arguments)
 }
@@ -76,26 +79,27 @@ func (c *Client) waitForReply(ctx context.Context, line protocol.Request, functi
 }
 
 func (c *Client) startRequest(ctx context.Context, line protocol.Request, functionName string, arguments any, onDone func(Result, error)) (err error) {
-	if err = ctx.Err(); err != nil {
-		return err
-	}
 	if line.Call, err = encodeCall(functionName, arguments); err != nil {
 		return err
+	}
+	pending := &request{line: line, onDone: onDone, hasCallerID: line.RequestID != ""}
+	if err = ctx.Err(); err != nil {
+		return pending.describeAbort(err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.lifetime.Err() != nil {
-		return ErrClosed
+		return pending.describeAbort(ErrClosed)
 	}
 	if len(c.requests) >= maxPendingRequests {
-		return protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests))
+		return pending.describeAbort(protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests)))
 	}
 	if line.Type == protocol.TypeMutation && line.RequestID == "" {
 		line.RequestID = protocol.NewRequestID()
 	}
 	c.lastID++
 	line.ID = c.lastID
-	pending := &request{line: line, onDone: onDone, identity: c.identity}
+	pending.line, pending.identity = line, c.identity
 	pending.stopWatching = context.AfterFunc(ctx, func() { c.abandonRequest(pending, ctx.Err()) })
 	c.requests[line.ID] = pending
 	c.sendRequest(pending)
@@ -140,8 +144,10 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 		pending.onDone(Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, nil)
 	case response.Timestamp != 0 || response.Error.Code == errorcode.RequestExpired:
 		pending.onDone(Result{Timestamp: response.Timestamp}, response.Error)
+	case response.Error.IsRetryable || pending.isInDoubt: // the refusal of one attempt says nothing about another
+		pending.onDone(Result{}, pending.describeAbort(response.Error))
 	default:
-		pending.fail(response.Error)
+		pending.onDone(Result{}, response.Error)
 	}
 }
 
@@ -194,16 +200,16 @@ func (c *Client) abandonRequest(pending *request, cause error) {
 	}
 	c.mutex.Unlock()
 	if isRemoved {
-		pending.fail(cause)
+		pending.onDone(Result{}, pending.describeAbort(cause))
 	}
 }
 
-// fail ends a removed request. The refusal of one attempt says nothing about an earlier one.
-func (r *request) fail(cause error) {
-	if r.isInDoubt && r.line.Type == protocol.TypeMutation {
-		unknown := protocol.NewError(errorcode.OutcomeUnknown, "mutation %s may have committed", r.line.Function)
-		unknown.RequestID = r.line.RequestID
-		cause = fmt.Errorf("%w: %w", unknown, cause)
+// describeAbort returns the error of a request that ends for cause, without a stored outcome.
+func (r *request) describeAbort(cause error) error {
+	if r.line.Type != protocol.TypeMutation || !r.isInDoubt && !r.hasCallerID {
+		return cause
 	}
-	r.onDone(Result{}, cause)
+	unknown := protocol.NewError(errorcode.OutcomeUnknown, "mutation %s may have committed", r.line.Function)
+	unknown.RequestID = r.line.RequestID
+	return fmt.Errorf("%w: %w", unknown, cause)
 }

@@ -42,3 +42,31 @@ func TestRequestIDHasTheTimeOfACorrectedClock(t *testing.T) {
 		require.EqualValues(m.t, 7, requestID.Version())
 	})
 }
+
+func TestUnsentCallWithTheCallersRequestIDHasAnUnknownOutcome(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.servers[testURLs[0]].isDown = true
+		m.connect(Options{URLs: testURLs[:1]})
+		requestID := uuid.Must(uuid.NewV7()).String()
+		requireUnknown := func(ctx context.Context, cause error) {
+			done := make(chan error, 1)
+			go func() {
+				_, err := m.client.MutateWithRequestID(ctx, "m:m", nil, requestID)
+				done <- err
+			}()
+			m.advanceTime(time.Minute)
+			err := <-done
+			var failure *Error
+			require.ErrorIs(m.t, err, cause)
+			require.ErrorAs(m.t, err, &failure)
+			require.Equal(m.t, errorcode.OutcomeUnknown, failure.Code)
+			require.Equal(m.t, requestID, failure.RequestID)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		requireUnknown(ctx, context.DeadlineExceeded)
+		requireUnknown(ctx, context.DeadlineExceeded) // ctx has ended before the call
+		m.client.Close()
+		requireUnknown(context.Background(), ErrClosed)
+	})
+}

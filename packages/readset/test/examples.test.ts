@@ -75,8 +75,15 @@ test("groups and declared references", async (t) => {
 });
 
 test("identity", async (t) => {
-  const session = { getJwt: (forceRefresh: boolean) => cluster.signToken("ada", forceRefresh ? 7200 : 3600) };
-  const client = new ReadsetClient({ urls, getToken: ({ forceRefresh }) => session.getJwt(forceRefresh) });
+  const session = {
+    userId: "ada",
+    getJwt: (forceRefresh: boolean) => cluster.signToken("ada", forceRefresh ? 7200 : 3600),
+  };
+  const client = new ReadsetClient({
+    urls,
+    user: session.userId,
+    getToken: ({ forceRefresh }) => session.getJwt(forceRefresh),
+  });
   t.after(() => client.close());
   assert.equal((await client.query(api.tasks.viewer)).value, "ada");
 });

@@ -93,20 +93,16 @@ describe("offline mutations in a browser", NEEDS_BROWSER, () => {
     assert.deepEqual(await readLog(), [1, 2, 3, 0, 0, 0]);
   });
 
-  test("on plain HTTP they survive a reload, and run once although two tabs restore them", async (t) => {
+  test("on plain HTTP they wait in memory, and the page is told", async (t) => {
     const { proxy, openTab, readLog } = await startProfile(t, INSECURE_HOST);
     const tab = await openTab();
     assert.equal(await tab.evaluate(() => isSecureContext), false);
     await appendEntries(tab, 1, 2);
-    await waitForStored(tab, 1, 2);
-    await tab.reload();
-    await appendEntries(tab, 3);
-    await waitForStored(tab, 1, 2, 3);
-    const otherTab = await openTab();
-    await waitForStored(otherTab, 1, 2, 3);
+    await tab.getByText("2 is not saved yet: keep this page open").waitFor();
+    await tab.getByText("serve it over HTTPS").waitFor();
     proxy.setDown(false);
-    await Promise.all([waitForStored(tab), waitForStored(otherTab)]);
-    assert.deepEqual(await readLog(), [1, 2, 3]);
+    await waitForStored(tab);
+    assert.deepEqual(await readLog(), [1, 2]);
   });
 
   test("an open tab does not block the deletion of the database, and stores again afterwards", async (t) => {

@@ -170,7 +170,7 @@ function checkStates(server: ModelServer, states: List["states"]): void {
 }
 
 async function runScenario(deployments: Deployment[], seed: number): Promise<void> {
-  const simulation = new Simulation(seed, { hasWebLocks: true, retentionMs: Infinity });
+  const simulation = new Simulation(seed, { retentionMs: Infinity });
   const server = new ModelServer(simulation);
   simulation.openSession = (sendLine) => server.openSession(sendLine);
   const { ReadsetClient } = simulation.loadPage(new Map());

@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { ReadsetClient } from "readset/client";
+import type { Auth, ReadsetClient } from "readset/client";
 import { Simulation, type Page, type StorageFault } from "./support/simulation";
 
 const HOUR_MS = 3600_000;
@@ -42,7 +42,6 @@ const SCENARIOS: Scenario[] = [
 /** One `getToken` of one client. A `setAuth` leaves the stored mutations to any client of their user. */
 interface SignIn {
   user: string;
-  hasHadToken: boolean;
 }
 
 /** What the app has learned about one call of `mutate`. */
@@ -51,14 +50,10 @@ interface CallHistory {
   signIn: SignIn;
   controller: AbortController;
   wasStored: boolean;
-  /** A storage fault was active between the call and the first `isStored`. */
-  wasStoredLate: boolean;
   hasRequestId: boolean;
   /** The wall clock has stepped by this much since a client first listed a request id or the status "sent". */
   requestIdAgeMs: number;
   wasCleared: boolean;
-  /** It was made before its `getToken` had returned a token. */
-  mayHaveUnknownUser: boolean;
   /** Of its promise, and from every `onRestoredOutcome`. */
   outcomes: { code: string; message: string }[];
 }
@@ -70,19 +65,24 @@ interface Tab {
   client: ReadsetClient;
 }
 
-async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: number): Promise<void> {
-  const simulation = new Simulation(seed, { hasWebLocks, retentionMs: scenario.retentionMs ?? 24 * HOUR_MS });
+function formatToken(user: string): string {
+  return `header.${btoa(JSON.stringify({ sub: user }))}.signature`;
+}
+
+async function runScenario(scenario: Scenario, seed: number): Promise<void> {
+  const simulation = new Simulation(seed, { retentionMs: scenario.retentionMs ?? 24 * HOUR_MS });
   const calls = new Map<string, CallHistory>();
   const tabs: Tab[] = [];
   let deviceUser = USERS[0]!;
   let canGetToken = true;
 
-  function createGetToken(signIn: SignIn): () => string {
-    return () => {
+  /** The identity provider answers for the device's user, whoever the app has named. */
+  function createAuth({ user }: SignIn): Auth {
+    const getToken = () => {
       if (!canGetToken) throw new Error("the identity provider is unreachable");
-      signIn.hasHadToken = true;
-      return signIn.user;
+      return formatToken(deviceUser);
     };
+    return { user, getToken };
   }
   function recordOutcome(functionName: string, outcome: object): void {
     const { code = "committed", message = "" } = outcome as { code?: unknown; message?: string };
@@ -90,11 +90,11 @@ async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: numbe
   }
   function openTab(items = new Map<string, string>(), user = deviceUser): void {
     const { page, storage, ReadsetClient } = simulation.loadPage(items);
-    const signIn = { user, hasHadToken: false };
+    const signIn = { user };
     const client = new ReadsetClient({
       urls: "http://server.test",
       storage,
-      getToken: createGetToken(signIn),
+      ...createAuth(signIn),
       onRestoredOutcome: ({ functionName }, outcome) => recordOutcome(functionName, outcome),
     });
     client.subscribePendingMutations((pending) => {
@@ -113,12 +113,10 @@ async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: numbe
   }
   function startMutation({ client, signIn }: Tab): void {
     const [functionName, controller] = [`m:${calls.size}`, new AbortController()];
-    const flags = { wasStored: false, wasStoredLate: false, hasRequestId: false, wasCleared: false };
-    const mayHaveUnknownUser = scenario.changesUser === true && !signIn.hasHadToken;
+    const flags = { wasStored: false, hasRequestId: false, wasCleared: false };
     calls.set(functionName, {
       functionName,
       signIn,
-      mayHaveUnknownUser,
       controller,
       requestIdAgeMs: 0,
       outcomes: [],
@@ -172,20 +170,13 @@ async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: numbe
   }
   if (scenario.changesUser) {
     steps.push(() => (canGetToken = !canGetToken));
-    steps.push(async () => {
+    steps.push(() => {
       const user = simulation.drawItem(USERS);
-      // Without a stored sign-out or a token, no client can tell that the user has changed.
-      for (const { client } of user === deviceUser ? [] : tabs) client.setAuth(undefined);
-      const hasLastUser = () => [...simulation.items.keys()].some((key) => key.includes("last-user"));
-      if (user !== deviceUser) await simulation.advanceTime(100);
-      if (user !== deviceUser && hasLastUser()) {
-        if (simulation.storageFault !== "full") simulation.storageFault = "none";
-        await simulation.advanceTime(30_000);
-      }
       deviceUser = user;
-      for (const tab of tabs) {
-        tab.signIn = { user, hasHadToken: false };
-        tab.client.setAuth(createGetToken(tab.signIn));
+      // Nobody signs out, and some tabs do not learn of the change.
+      for (const tab of tabs.filter(() => simulation.drawInteger(4) > 0)) {
+        tab.signIn = { user };
+        tab.client.setAuth(createAuth(tab.signIn));
       }
     });
   }
@@ -194,25 +185,26 @@ async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: numbe
   for (let stepCount = 0; stepCount < STEP_COUNT; stepCount++) {
     await simulation.advanceTime(simulation.drawInteger(simulation.drawItem([5, 30, 100, 4000])));
     await simulation.drawItem(steps)(simulation.drawItem(tabs));
-    for (const call of calls.values()) call.wasStoredLate ||= !call.wasStored && simulation.storageFault !== "none";
   }
 
   // Without faults, the open tabs finish their queues, and then each user returns.
   Object.assign(simulation, { storageFault: "none", isOnline: true });
   canGetToken = true;
+  for (deviceUser of USERS) await simulation.advanceTime(60_000);
   for (const user of USERS) {
     await simulation.advanceTime(60_000);
     for (const tab of tabs.splice(0)) {
       assert.deepEqual(tab.client.getPendingMutations(), [], "the queue has drained");
       tab.page.hasCrashed = true;
     }
-    openTab(undefined, user);
+    deviceUser = user;
+    openTab();
   }
   await simulation.advanceTime(60_000);
-  checkHistory(scenario, hasWebLocks, [...calls.values()], simulation.commits);
+  checkHistory(scenario, [...calls.values()], simulation.commits);
 }
 
-function checkHistory(scenario: Scenario, hasWebLocks: boolean, calls: CallHistory[], commits: Simulation["commits"]) {
+function checkHistory(scenario: Scenario, calls: CallHistory[], commits: Simulation["commits"]) {
   const lastCommitIndexes = new Map<SignIn, number>();
   for (const call of calls) {
     const { functionName, outcomes } = call;
@@ -221,22 +213,20 @@ function checkHistory(scenario: Scenario, hasWebLocks: boolean, calls: CallHisto
     assert.ok(users.length <= 1, `${description} ran ${users.length} times`);
     const isRejected = outcomes.some(({ code }) => code !== "committed" && code !== "outcome_unknown");
     const mayBeAborted = call.controller.signal.aborted;
-    const unknownOutcomes = outcomes.filter(({ message }) => !message.includes("runs when its user next connects"));
+    const unknownOutcomes = outcomes.filter(({ message }) => !message.includes("is stored, and runs"));
     if (users.length === 0) {
       assert.ok(!outcomes.some(({ code }) => code === "committed"), `${description} did not run`);
-      // An id may be an hour old at its first attempt, or on a full storage up to an hour from its expiry.
-      const minRetryMs = scenario.storageFaults.length > 0 ? HOUR_MS : (scenario.retentionMs ?? 23 * HOUR_MS);
-      const mayFail = call.mayHaveUnknownUser || call.requestIdAgeMs >= minRetryMs;
+      // On a full storage, an id may be an hour from its expiry at its first attempt.
+      const minRetryMs = scenario.storageFaults.length > 0 ? HOUR_MS : (scenario.retentionMs ?? 24 * HOUR_MS);
+      const mayFail = call.requestIdAgeMs >= minRetryMs;
       const isExcused = !call.wasStored || mayBeAborted || call.wasCleared || mayFail;
       assert.ok(isExcused, `${description} was stored, and is lost`);
       continue;
     }
     assert.ok(!isRejected, `${description} ran`);
-    assert.equal(users[0], call.signIn.user, `${description} ran as another user`);
+    assert.equal(users[0], formatToken(call.signIn.user), `${description} ran as another user`);
     // A mutation that has ended with outcome_unknown may commit after later ones.
     if (mayBeAborted || unknownOutcomes.some(({ code }) => code !== "committed")) continue;
-    // Without Web Locks, another tab can send a later mutation while this one is only in memory.
-    if (!hasWebLocks && (call.wasStoredLate || call.wasCleared)) continue;
     const commitIndex = commits.findIndex((commit) => commit.functionName === functionName);
     assert.ok(commitIndex > (lastCommitIndexes.get(call.signIn) ?? -1), `${description} ran before an earlier call`);
     lastCommitIndexes.set(call.signIn, commitIndex);
@@ -244,15 +234,11 @@ function checkHistory(scenario: Scenario, hasWebLocks: boolean, calls: CallHisto
 }
 
 for (const scenario of SCENARIOS) {
-  for (const hasWebLocks of [true, false]) {
-    test(`mutations run once, in order and as their user through ${scenario.name} (hasWebLocks: ${hasWebLocks})`, async () => {
-      const failures: string[] = [];
-      for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
-        await runScenario(scenario, hasWebLocks, seed).catch((error) =>
-          failures.push(`seed ${seed}: ${String(error)}`),
-        );
-      }
-      assert.deepEqual(failures, []);
-    });
-  }
+  test(`mutations run once, in order and as their user through ${scenario.name}`, async () => {
+    const failures: string[] = [];
+    for (let seed = FIRST_SEED; seed <= LAST_SEED; seed++) {
+      await runScenario(scenario, seed).catch((error) => failures.push(`seed ${seed}: ${String(error)}`));
+    }
+    assert.deepEqual(failures, []);
+  });
 }

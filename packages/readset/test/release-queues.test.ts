@@ -5,6 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { getRequestTimeMs } from "../src/client/protocol";
+import { getMarkerPrefix, KeyListing } from "../src/client/record";
 import { INSECURE_HOST, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { makeReplyLine, startMockServer } from "./support/mock-server";
 import { servePage } from "./support/page";
@@ -23,6 +24,10 @@ const FIXTURE_DIRECTORY = new URL("releases/", import.meta.url);
 const OFFLINE_MS = 40 * 24 * 3600_000;
 
 let browser: Browser;
+
+function readFixture(fileName: string): RecordedQueue[] {
+  return JSON.parse(readFileSync(new URL(fileName, FIXTURE_DIRECTORY), "utf8")) as RecordedQueue[];
+}
 
 /** Adds `items` to the page's IndexedDB, and returns all of its values. */
 function storeItems(tab: Page, items: Record<string, string>): Promise<string[]> {
@@ -79,7 +84,7 @@ describe("offline queues of releases", NEEDS_BROWSER, () => {
   after(() => browser.close());
 
   for (const fileName of readdirSync(FIXTURE_DIRECTORY)) {
-    for (const queue of JSON.parse(readFileSync(new URL(fileName, FIXTURE_DIRECTORY), "utf8")) as RecordedQueue[]) {
+    for (const queue of readFixture(fileName)) {
       const description = `${fileName}, user: ${queue.user}, hasWebLocks: ${queue.hasWebLocks}`;
 
       test(`a queue is sent whole, in order and before new mutations (${description})`, async (t) => {
@@ -98,5 +103,35 @@ describe("offline queues of releases", NEEDS_BROWSER, () => {
         assert.deepEqual([await tab.evaluate(() => client.getPendingMutations()), connection.unreadLines], [[], []]);
       });
     }
+  }
+
+  test("tabs without Web Locks that connect together send a queue with the same request ids", async (t) => {
+    const queue = readFixture("d8c76a2.json").find(({ hasWebLocks, user }) => !hasWebLocks && user)!;
+    const { startClient } = await startProfile(t, queue);
+    const clients = [await startClient(), await startClient(), await startClient()];
+    const [first, ...others] = await Promise.all(
+      clients.map(async ({ connect }) => {
+        const lines = await (await connect()).receiveMany(queue.calls.length);
+        return lines.map((line) => [line["function"], line["requestId"]]);
+      }),
+    );
+    assert.deepEqual(others, [first, first]);
+  });
+});
+
+test("the markers of an earlier release decide whether its record is sent", () => {
+  const key = "readset/2/USER/SERVERS/QUEUE/1";
+  const prefix = getMarkerPrefix(key);
+  for (const [fields, keys, expected] of [
+    [{ presumedSessionId: "s" }, [], undefined],
+    [{ presumedSessionId: "s" }, ["readset/1/contradicted/USER/s"], "unknownUser"],
+    [{ unconfirmedSessionId: "s" }, [], "unknownUser"],
+    [{ unconfirmedSessionId: "s" }, [`${prefix}confirmed/a`], undefined],
+    [{}, [`${prefix}cancelled/a`], "cancelled"],
+    [{}, [`${prefix}first/a`, `${prefix}second/a`], undefined],
+    [{}, [`${prefix}first/a`, `${prefix}second/b`], "unknownRequestId"],
+  ] as const) {
+    const text = JSON.stringify({ call: { function: "m:a", args: {} }, mayBeSent: false, ...fields });
+    assert.equal(new KeyListing(keys).decodeRecord(key, text).defect, expected, JSON.stringify([fields, keys]));
   }
 });

@@ -316,7 +316,7 @@ test("known issue, expected to fail: results stay stale at a round trip of 1.1 s
 });
 
 test("known issue, expected to fail: the failed dials of one minute make Chromium delay later ones", async () => {
-  const simulation = new Simulation(1, { hasWebLocks: true, retentionMs: Infinity });
+  const simulation = new Simulation(1, { retentionMs: Infinity });
   simulation.isOnline = false;
   let attemptCount = 0;
   const { ReadsetClient } = simulation.loadPage(new Map());

@@ -1,8 +1,9 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
-import { ClusterStorage, isInitialSession, type Session } from "./cluster-storage.js";
+import { ClusterStorage, hashServerUrls } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
-import { callIsolated, createIdentityChangeError, ReadsetError } from "./errors.js";
+import { callIsolated, createAbortError, createIdentityChangeError, ReadsetError, toError } from "./errors.js";
+import { createIdentity, type Auth, type Identity } from "./identity.js";
 import { MutationQueue } from "./mutations.js";
 import { OptimisticLayer, type OptimisticStore } from "./optimistic.js";
 import {
@@ -17,8 +18,9 @@ import { checkRequestId, copyCalls, createRequestId, type Call } from "./protoco
 import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
 import { ServerList } from "./servers.js";
-import { checkStorage, createDefaultStorage, type MutationStorage } from "./storage.js";
-import { getUserKey, type GetToken, type Identity } from "./token.js";
+import { createDefaultStorage, type MutationStorage } from "./storage.js";
+import { Tab } from "./tab.js";
+import type { GetToken } from "./token.js";
 import {
   getFunctionName,
   type ArgsOf,
@@ -39,6 +41,9 @@ import { isShallowEqual } from "./view.js";
 /** Bounds the queries and mutations that wait for a reply or a connection. */
 const MAX_PENDING_REQUEST_COUNT = 10_000;
 
+/** Of a page that has returned from the back/forward cache after its user left. It lasts until `setAuth`. */
+const OUTDATED_IDENTITY: Identity = { key: "outdated", isNamed: true, getToken: throwOutdatedUserError };
+
 export interface ClientOptions {
   /** The servers' base URLs, such as "http://127.0.0.1:7411". The client moves to the next when one fails. */
   urls: string | readonly string[];
@@ -54,6 +59,8 @@ export interface ClientOptions {
    * the client connects only to `urls`.
    */
   isTrustedServer?: (url: URL) => boolean;
+  /** The signed-in user, as in `Auth`. A client with `getToken` and a `storage` needs it to mutate. */
+  user?: string | undefined;
   /** Omit it for an anonymous caller. */
   getToken?: GetToken;
   /** Holds pending mutations across restarts. `null` keeps them in memory. Default: IndexedDB in browsers, else null. */
@@ -80,7 +87,8 @@ export class ReadsetClient {
   readonly #registry: SubscriptionRegistry;
   readonly #queries: QueryRunner;
   readonly #mutations: MutationQueue;
-  readonly #storage: ClusterStorage | undefined;
+  readonly #tab: Tab;
+  readonly #storesMutations: boolean;
   readonly #paginators = new Set<{ reset(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
@@ -88,23 +96,23 @@ export class ReadsetClient {
   /** Computed on demand, since the queue may be long. */
   #pendingMutations: readonly PendingMutation[] | undefined;
   #isPendingDeliveryScheduled = false;
-  #identity: Identity = {};
-  #getToken: GetToken | undefined;
-  #isPageCached = false;
-  #hasResumed = false;
+  #identity: Identity;
   #lastId = 0;
 
   constructor(options: ClientOptions) {
-    const { getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
+    const { user, getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
     if (typeof options.urls !== "string" && !Array.isArray(options.urls)) {
       throw new TypeError('expected options such as { urls: "http://127.0.0.1:7411" }');
     }
     const urls: readonly string[] = typeof options.urls === "string" ? [options.urls] : options.urls;
-    if (storage !== null) checkStorage(storage);
-    this.#getToken = getToken;
-    this.#connection = new Connection(new ServerList(urls, options), getToken, {
+    this.#identity = createIdentity(user === undefined ? getToken : { user, getToken: getToken! });
+    const servers = new ServerList(urls, options);
+    const serverHashes = hashServerUrls(urls);
+    const reportStorageError = (storageError: Error | undefined) => this.#updateState({ storageError });
+    const clusterStorage = storage === null ? undefined : new ClusterStorage(storage, serverHashes, reportStorageError);
+    this.#storesMutations = clusterStorage !== undefined && !clusterStorage.unlockedItems;
+    this.#connection = new Connection(servers, this.#identity.getToken, {
       handleIdentity: (key) => this.#handleIdentity(key),
-      handleTokenFailure: () => void this.#presumeLastUser(),
       handleConnect: () => {
         this.#registry.handleConnect();
         this.#queries.handleConnect();
@@ -128,18 +136,21 @@ export class ReadsetClient {
     const allocateId = () => ++this.#lastId;
     this.#registry = new SubscriptionRegistry(this.#connection, allocateId);
     this.#queries = new QueryRunner(this.#connection);
-    this.#storage = storage
-      ? new ClusterStorage(storage, urls, (storageError) => this.#updateState({ storageError }))
-      : undefined;
-    this.#mutations = new MutationQueue(this.#connection, this.#storage, allocateId, {
+    this.#mutations = new MutationQueue(this.#connection, clusterStorage, allocateId, {
       handleChange: () => this.#handlePendingChange(),
       handleRestoredOutcome: (mutation, outcome) => callIsolated(() => onRestoredOutcome(mutation, outcome)),
     });
     const { url } = this.#connection;
     this.#state = { status: "connecting", url, error: undefined, pendingMutationCount: 0, storageError: undefined };
-    globalThis.addEventListener?.("pagehide", this.#handlePageHide);
-    globalThis.addEventListener?.("resume", this.#handleResume, { capture: true });
-    globalThis.addEventListener?.("pageshow", this.#handlePageShow);
+    this.#tab = new Tab(serverHashes.join(), {
+      handleUserChange: (userKey) => this.#handleTabUserChange(userKey),
+      handlePageShow: () => {
+        this.#connection.restart(new Error("the page has returned from the back/forward cache"));
+        this.#mutations.handlePageShow();
+      },
+    });
+    if (user !== undefined) this.#tab.recordUser(this.#identity.key!);
+    this.#selectRequests();
   }
 
   /** Calls `listener` with each new state of a query. Labels never decrease, also across servers. */
@@ -215,8 +226,15 @@ export class ReadsetClient {
   ): Promise<Reply<ResultOf<Mutation>>> {
     return new Promise((resolve, reject) => {
       const { signal, optimisticUpdate, requestId } = options ?? {};
-      const call = this.#admitRequest(mutation, args, signal);
       if (requestId !== undefined) checkRequestId(requestId);
+      const call = this.#admitRequest(mutation, args, signal, requestId);
+      if (this.#storesMutations && !this.#identity.isNamed) {
+        throw new ReadsetError(
+          "invalid_request",
+          `mutation ${call.function} cannot be stored without a user. Pass { user, getToken } to setAuth or the ` +
+            'constructor, with the "sub" claim of the tokens as user, or set the option storage to null',
+        );
+      }
       // Two calls with one id have one effect, which must not show twice.
       const isRepeated = requestId !== undefined && this.#mutations.hasRequestId(requestId);
       const layer = optimisticUpdate && !isRepeated ? new OptimisticLayer(optimisticUpdate) : undefined;
@@ -255,17 +273,15 @@ export class ReadsetClient {
     return () => this.#pendingListeners.delete(listener);
   }
 
-  /** Signs in, or with `undefined` signs out. Subscriptions drop their results and load again. */
-  setAuth(getToken: GetToken | undefined): void {
+  /**
+   * Signs in, or with `undefined` signs out. Subscriptions drop their results and load again. `getToken` alone suffices
+   * for a client that stores no mutations.
+   */
+  setAuth(auth: Auth | GetToken | undefined): void {
     this.#checkOpen();
-    if (getToken) this.#storage?.recordSignIn(getToken);
-    else this.#storage?.recordSignOut(this.#getToken);
-    this.#getToken = getToken;
-    // Disconnecting calls listeners, which must neither see the old user's results nor make requests as that user.
-    this.#startIdentity({ isReplacement: this.#identity.isReplacement || Boolean(getUserKey(this.#identity)) });
-    if (getToken && this.#isPageCached) this.#identity.sessionId = this.#storage?.getTabSession(getToken).id;
-    this.#connection.setGetToken(getToken);
-    this.#restartSubscriptions();
+    const identity = createIdentity(auth);
+    this.#tab.recordUser(identity.key ?? "");
+    this.#replaceIdentity(identity);
   }
 
   /** Changes the `affinityKey` option, as after signing in. The client moves if the key's server has room. */
@@ -286,9 +302,7 @@ export class ReadsetClient {
 
   /** Closes the connection and every subscription, and rejects pending requests. Stored mutations stay stored. */
   close(): void {
-    globalThis.removeEventListener?.("pagehide", this.#handlePageHide);
-    globalThis.removeEventListener?.("resume", this.#handleResume, { capture: true });
-    globalThis.removeEventListener?.("pageshow", this.#handlePageShow);
+    this.#tab.close();
     this.#connection.close();
     this.#updateState({ status: "closed" });
     for (const paginator of this.#paginators) paginator.close();
@@ -298,73 +312,37 @@ export class ReadsetClient {
     this.#mutations.close(cause);
   }
 
-  /** An identity without a user needs a session, which later pages continue until the sign-in changes. */
-  readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
-    this.#isPageCached = persisted;
-    if (!persisted || !this.#getToken || getUserKey(this.#identity) !== undefined) return;
-    this.#identity.sessionId = this.#storage?.getTabSession(this.#getToken).id;
-  };
-
-  /** Chromium dispatches `resume` and `visibilitychange` before `pageshow`, and the app's listeners may mutate. */
-  readonly #handleResume = (): void => {
-    this.#hasResumed = this.#isPageCached;
-    if (this.#isPageCached) this.#followTabSession();
-  };
-
-  /** While a page is in the back/forward cache, it receives no updates, and later pages may change the tab's user. */
-  readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
-    if (!persisted) return;
-    this.#isPageCached = false;
-    if (!this.#hasResumed) this.#followTabSession();
-    this.#hasResumed = false;
-    this.#connection.restart(new Error("the page has returned from the back/forward cache"));
-    this.#mutations.handlePageShow();
-  };
-
-  #followTabSession(): void {
-    const session = this.#getToken && this.#storage?.adoptTabSession(this.#getToken);
-    if (!session || !hasSignInChanged(this.#identity, session)) return;
-    this.setAuth(this.#getToken);
-    this.#identity.sessionId = session.id;
+  #replaceIdentity(identity: Identity): void {
+    // Disconnecting calls listeners, which must neither see the old user's results nor make requests as that user.
+    this.#startIdentity(identity);
+    this.#connection.setGetToken(identity.getToken);
+    this.#selectRequests();
+    this.#restartSubscriptions();
   }
 
-  #handleIdentity(key: string): void {
-    const { key: previousKey, presumedKey = key } = this.#identity;
-    // Either of the two users may have made the mutations that were stored for the presumed one.
-    const isContradicted = previousKey === undefined && presumedKey !== key && key !== "";
-    const hasUserChanged = !isContradicted && (previousKey ?? presumedKey) !== key;
-    if (hasUserChanged) this.#startIdentity({});
-    const identity = this.#identity;
-    identity.key = key;
-    identity.isUnconfirmed = false;
-    const session = this.#getToken && this.#storage?.recordUser(this.#getToken, key);
-    identity.sessionId = session?.id;
-    this.#queries.rejectAll(createIdentityChangeError(), identity);
-    this.#mutations.handleIdentity(identity, isContradicted);
-    // An earlier page or client of this session may have presumed a user that this one never did.
-    // Each page repeats the cancellation, since a navigation may have interrupted it.
-    if (session?.presumption && key !== "" && key !== previousKey) {
-      const { sessionId, userKeys } = session.presumption;
-      for (const userKey of userKeys) this.#mutations.cancelPresumedMutations(userKey, sessionId);
+  #handleTabUserChange(userKey: string): void {
+    const { key, isNamed, getToken } = this.#identity;
+    if (!getToken || key === userKey) return;
+    this.#replaceIdentity(isNamed ? OUTDATED_IDENTITY : createIdentity(getToken));
+  }
+
+  #handleIdentity(tokenKey: string): void {
+    const { key = tokenKey, isNamed, getToken } = this.#identity;
+    const hasUserChanged = !isNamed && key !== tokenKey;
+    if (hasUserChanged) this.#startIdentity(createIdentity(getToken));
+    if (this.#identity.key === undefined) {
+      this.#identity.key = tokenKey;
+      this.#tab.recordUser(tokenKey);
     }
+    this.#selectRequests(tokenKey);
     if (hasUserChanged) this.#restartSubscriptions();
   }
 
-  /** An identity provider often fails offline. Mutations must be stored then too, and the last user's be shown. */
-  async #presumeLastUser(): Promise<void> {
-    const [identity, storage] = [this.#identity, this.#storage];
-    if (!storage || getUserKey(identity) !== undefined) return;
-    const session = storage.openSession(this.#getToken!);
-    const presumedKey = await storage.getLastUser();
-    if (identity !== this.#identity || this.#state.status === "closed" || getUserKey(identity) !== undefined) return;
-    if (presumedKey) {
-      const isUnconfirmed = session.userKey !== presumedKey && !isInitialSession(session);
-      Object.assign(identity, { presumedKey, sessionId: session.id, isUnconfirmed });
-      storage.recordPresumedUser(this.#getToken!, presumedKey);
-      this.#mutations.handleIdentity(identity, false);
-    } else if (!this.#state.storageError) {
-      storage.reportError(new Error("mutations are not stored: getToken has failed, and no user is signed in"));
-    }
+  /** Once the user is known, ends the requests of other users, and restores that user's mutations. */
+  #selectRequests(tokenKey?: string): void {
+    if (this.#identity.key === undefined || this.#state.status === "closed") return;
+    this.#queries.rejectAll(createIdentityChangeError(), this.#identity);
+    this.#mutations.handleIdentity(this.#identity, tokenKey);
   }
 
   /** It calls no listener. `#restartSubscriptions` must follow. */
@@ -388,13 +366,18 @@ export class ReadsetClient {
     return { function: getFunctionName(reference), args: args ?? {} };
   }
 
-  #admitRequest(reference: FunctionReference | string, args: unknown, signal: AbortSignal | undefined): Call {
-    signal?.throwIfAborted();
-    const call = copyCalls(this.#createCall(reference, args));
-    if (this.#queries.count + this.#mutations.count >= MAX_PENDING_REQUEST_COUNT) {
-      throw new ReadsetError("overloaded", `${MAX_PENDING_REQUEST_COUNT} requests are pending, which is the limit`);
+  #admitRequest(reference: FunctionReference | string, args: unknown, signal?: AbortSignal, requestId?: string): Call {
+    try {
+      signal?.throwIfAborted();
+      this.#checkOpen();
+      if (this.#identity === OUTDATED_IDENTITY) throwOutdatedUserError();
+      if (this.#queries.count + this.#mutations.count >= MAX_PENDING_REQUEST_COUNT) {
+        throw new ReadsetError("overloaded", `${MAX_PENDING_REQUEST_COUNT} requests are pending, which is the limit`);
+      }
+    } catch (cause) {
+      throw requestId === undefined ? cause : createAbortError(requestId, toError(cause));
     }
-    return call;
+    return copyCalls(this.#createCall(reference, args));
   }
 
   /** Notifies listeners once for all the changes of a task. */
@@ -418,10 +401,9 @@ export class ReadsetClient {
   }
 }
 
-/** Reports whether `session` may belong to someone other than the user of `identity`. */
-function hasSignInChanged({ key, presumedKey, sessionId }: Identity, session: Session): boolean {
-  if (key !== undefined) return session.userKey !== key;
-  return session.id !== sessionId || (presumedKey !== undefined && (session.userKey ?? presumedKey) !== presumedKey);
+function throwOutdatedUserError(): never {
+  const message = "the tab's user changed while this page was in the back/forward cache; call setAuth, or reload";
+  throw new ReadsetError("unauthenticated", message);
 }
 
 function logFailure({ functionName }: PendingMutation, outcome: Reply<unknown> | Error): void {

@@ -27,8 +27,6 @@ const PROTOCOL_ERROR = 4002;
 export interface ConnectionListener {
   /** Precedes each connection. See `getIdentityKey`. */
   handleIdentity(identityKey: string): void;
-  /** `getToken` has failed, so an attempt ends without an identity. */
-  handleTokenFailure(): void;
   /** The server has accepted the token, and `send` works. */
   handleConnect(): void;
   /** Reports each lost connection and each failed attempt. `isFailure` is false for a change of identity. */
@@ -154,7 +152,6 @@ export class Connection {
         attempt.token = await fetchToken(this.#getToken, this.#needsFreshToken, attempt.lifetime.signal);
       }
     } catch (cause) {
-      if (this.#attempt === attempt) this.#listener.handleTokenFailure();
       this.#failOver(attempt, toError(cause));
     }
     if (this.#attempt !== attempt) return;

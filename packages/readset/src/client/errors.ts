@@ -42,6 +42,16 @@ export function createIdentityChangeError(): ReadsetError {
   return new ReadsetError("unauthenticated", "the identity changed before the request completed");
 }
 
+/**
+ * Returns the error of a mutation that the client ends without an answer. Another call with the caller's `requestId`,
+ * from any client, may commit.
+ */
+export function createAbortError(requestId: string | undefined, cause: Error): Error {
+  if (requestId === undefined) return cause;
+  const message = `another call with requestId ${requestId} may commit: ${cause.message}`;
+  return new ReadsetError("outcome_unknown", message, { cause });
+}
+
 export function toError(thrown: unknown): Error {
   return thrown instanceof Error ? thrown : new Error(String(thrown));
 }

@@ -1,45 +1,47 @@
-/** Releases a lock, and resolves once another client can take it. */
+/** Releases a lock, and resolves once another client can acquire it. */
 export type ReleaseLock = () => Promise<void>;
+
+/**
+ * Acquires the lock `name`, or resolves to undefined if it is held. The lock must exclude every client that can reach
+ * the storage, also in this process, and must be released when its process ends.
+ */
+export type TryLock = (name: string) => Promise<ReleaseLock | undefined>;
 
 const MAX_LOCK_RETRY_COUNT = 20;
 
-/** The locks of a runtime without Web Locks, such as React Native or a page on plain HTTP. */
-const processLocks = new Set<string>();
-
-/** Reports whether a lock excludes every client that can reach the storage. Node's Web Locks cover one process. */
-export function areLocksExclusive(): boolean {
-  return globalThis.isSecureContext && getWebLocks() !== undefined;
+/** Returns undefined unless the runtime has locks that reach every client of the app. */
+export function getRuntimeLock(): TryLock | undefined {
+  const { locks, product } = (globalThis.navigator as Partial<Navigator> | undefined) ?? {};
+  // Node.js is no secure context, and its Web Locks cover only one process.
+  if (locks && globalThis.isSecureContext) return (name) => tryWebLock(locks, name);
+  // An app has one process, and no other app can reach its storage.
+  return product === "ReactNative" ? tryProcessLock : undefined;
 }
 
-function getWebLocks(): LockManager | undefined {
-  return (globalThis.navigator as Partial<Navigator> | undefined)?.locks;
-}
-
-/**
- * Takes those of the locks `names` that are free, in one step, so that two tabs that start together do not each get
- * some. A browser releases a tab's locks when it closes, reloads or crashes.
- */
-export async function acquireFreeLocks(names: readonly string[]): Promise<Map<string, ReleaseLock>> {
-  const webLocks = getWebLocks();
-  const releases = webLocks ? await tryWebLocks(webLocks, names) : names.map(tryProcessLock);
-  return new Map(releases.flatMap((release, index) => (release ? [[names[index]!, release]] : [])));
-}
-
-/** Only several `names` need the global lock, which a suspended tab may hold. */
-async function tryWebLocks(webLocks: LockManager, names: readonly string[]): Promise<(ReleaseLock | undefined)[]> {
-  const tryAllLocks = async () => {
-    const releases = await Promise.all(names.map((name) => tryWebLock(webLocks, name)));
-    if (!releases.some(Boolean)) return releases;
-    // While one request evicts a page from the back/forward cache, Chromium refuses those for the page's other locks.
-    // Each retry is a round trip to the browser. A hidden tab would throttle a timer while it holds the global lock.
-    for (let retryCount = 0; retryCount < MAX_LOCK_RETRY_COUNT && !releases.every(Boolean); retryCount++) {
-      await Promise.all(names.map(async (name, index) => (releases[index] ??= await tryWebLock(webLocks, name))));
+/** Acquires each of the locks `names` that is free, or none if it rejects. */
+export async function acquireFreeLocks(tryLock: TryLock, names: readonly string[]): Promise<Map<string, ReleaseLock>> {
+  const locks = new Map<string, ReleaseLock>();
+  try {
+    // While one request evicts a page from the back/forward cache, Chromium refuses requests for that page's other locks.
+    for (let retryCount = 0; retryCount <= (locks.size > 0 ? MAX_LOCK_RETRY_COUNT : 0); retryCount++) {
+      for (const name of names.filter((name) => !locks.has(name))) {
+        const release = await tryLock(name);
+        if (release) locks.set(name, release);
+      }
     }
-    return releases;
-  };
-  return names.length > 1 ? webLocks.request("readset", tryAllLocks) : tryAllLocks();
+    return locks;
+  } catch (error) {
+    await releaseLocks(locks);
+    throw error;
+  }
 }
 
+/** A lock whose release fails stays held until its process ends. */
+export async function releaseLocks(locks: ReadonlyMap<string, ReleaseLock>): Promise<void> {
+  await Promise.allSettled([...locks.values()].map(async (release) => release()));
+}
+
+/** A browser releases the locks of a tab that closes, reloads or crashes. */
 function tryWebLock(webLocks: LockManager, name: string): Promise<ReleaseLock | undefined> {
   return new Promise((resolve, reject) => {
     const released: Promise<unknown> = webLocks
@@ -56,8 +58,10 @@ function tryWebLock(webLocks: LockManager, name: string): Promise<ReleaseLock | 
   });
 }
 
-function tryProcessLock(name: string): ReleaseLock | undefined {
-  if (processLocks.has(name)) return undefined;
-  processLocks.add(name);
-  return () => Promise.resolve(void processLocks.delete(name));
+export function tryProcessLock(name: string): Promise<ReleaseLock | undefined> {
+  // The set is global, since a process may load several copies of this package.
+  const heldNames = ((globalThis as Record<symbol, Set<string>>)[Symbol.for("readset.locks")] ??= new Set());
+  if (heldNames.has(name)) return Promise.resolve(undefined);
+  heldNames.add(name);
+  return Promise.resolve(() => Promise.resolve(void heldNames.delete(name)));
 }

@@ -1,11 +1,12 @@
 import { getBackoffMs } from "./backoff.js";
 import type { ClusterStorage } from "./cluster-storage.js";
 import type { Connection } from "./connection.js";
-import { createIdentityChangeError, ReadsetError, toError } from "./errors.js";
-import { OutboxEntry, type MutationRecord, type SaveContext } from "./outbox-entry.js";
+import { createAbortError, createIdentityChangeError, ReadsetError, toError } from "./errors.js";
+import { isSameUser, type Identity } from "./identity.js";
+import { OutboxEntry, type SaveContext } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
 import { createDatedRequestId, createRequestId, decodeError, type AddressedLine } from "./protocol.js";
-import { getUserKey, isSameUser, type Identity } from "./token.js";
+import type { MutationRecord } from "./record.js";
 import type { PendingMutation, Reply } from "./types.js";
 
 /** Bound what is sent ahead of the oldest answer, and so what a lost connection leaves in doubt. */
@@ -15,7 +16,7 @@ const MAX_WINDOW_LENGTH = 1024 * 1024;
 const PROBE_FUNCTION = "#requestIdProbe";
 /** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
 const STORAGE_INTERVAL_MS = 10_000;
-/** A stored queue that cannot be read, or a request id that cannot be stored, blocks the queue for this many retries. */
+/** A call waits for this many retries of a storage that blocks the queue, and is then rejected. */
 const MAX_STORAGE_RETRY_COUNT = 5;
 const STORAGE_RETRY_MS = 1000;
 
@@ -26,7 +27,7 @@ export interface MutationRequest {
   /** Called, once or more, before this client can receive a result that includes the mutation. */
   onPossibleCommit?(): void;
   /** Called once. A restored mutation has none. */
-  onSettled?(outcome: Reply<unknown> | Error): void;
+  onSettled?: ((outcome: Reply<unknown> | Error) => void) | undefined;
 }
 
 export interface MutationQueueListener {
@@ -48,6 +49,7 @@ interface QueuedMutation extends MutationRequest {
   isInDoubt: boolean;
   /** It has failed, and only waits for the removal of its record. */
   isCancelled: boolean;
+  storageRetryCount: number;
   readonly handleAbort: () => void;
   /** What `listPending` last returned for it. */
   description?: PendingMutation;
@@ -74,20 +76,16 @@ export class MutationQueue {
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
 
   #outbox: Outbox | undefined;
-  #identity: Identity = {};
   #restoreCount = 0;
-  #storageRetryCount = 0;
   #storageRetryTimer: ReturnType<typeof setTimeout> | undefined;
-  readonly #storageTimer: ReturnType<typeof setInterval> | undefined;
+  #storageTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly connection: Connection,
     private readonly storage: ClusterStorage | undefined,
     private readonly allocateId: () => number,
     private readonly listener: MutationQueueListener,
-  ) {
-    this.#storageTimer = storage && setInterval(() => this.#synchronizeStorage(), STORAGE_INTERVAL_MS);
-  }
+  ) {}
 
   get count(): number {
     return this.#mutations.length;
@@ -98,11 +96,7 @@ export class MutationQueue {
   }
 
   listPending(identity: Identity): PendingMutation[] {
-    const mayBeOtherUser = identity.isUnconfirmed && identity.isReplacement;
-    return this.#mutations
-      .filter((mutation) => isSameUser(mutation.identity, identity))
-      .filter((mutation) => !mayBeOtherUser || mutation.identity.sessionId === identity.sessionId)
-      .map(describeMutation);
+    return this.#mutations.filter((mutation) => isSameUser(mutation.identity, identity)).map(describeMutation);
   }
 
   add(request: MutationRequest): void {
@@ -116,46 +110,23 @@ export class MutationQueue {
   }
 
   /**
-   * Precedes each connection. It drops the mutations of other users, which the server would run as this one. If
-   * `isContradicted`, the user of `identity` is not the presumed one, and its mutations fail.
+   * Drops the mutations of other users, which the server would run as the user of `identity`. A call with the `tokenKey`
+   * of the token precedes each connection.
    */
-  handleIdentity(identity: Identity, isContradicted: boolean): void {
-    const userKey = getUserKey(identity)!;
-    const foreign = this.#mutations.filter((mutation) => !isSameUser(mutation.identity, identity));
-    this.#identity = identity;
-    for (const mutation of this.#mutations.filter((mutation) => isContradicted && isFromSession(mutation, identity))) {
-      this.#cancel(mutation, createUnknownUserError(mutation));
-    }
-    if (this.storage && this.#outbox?.identityKey !== userKey) {
+  handleIdentity(identity: Identity, tokenKey?: string): void {
+    if (this.storage && this.#outbox?.identityKey !== identity.key) {
       this.#outbox?.close();
-      this.#outbox = new Outbox(this.storage, userKey);
-      this.#storageRetryCount = 0;
-      this.#restore();
+      this.#outbox = new Outbox(this.storage, identity.key!);
     }
-    this.#resolveUnconfirmed();
+    if (tokenKey !== undefined) this.#outbox?.addUserKey(tokenKey);
+    if (!this.#outbox?.hasRestored) this.#restore();
     for (const mutation of this.#mutations) if (!mutation.entry) this.#save(mutation);
     this.listener.handleChange();
+    const foreign = this.#mutations.filter((mutation) => !isSameUser(mutation.identity, identity));
     this.#abandon(foreign, createIdentityChangeError());
   }
 
-  /** Fails the mutations that the session `sessionId` has stored for the user `presumedKey`, who is not the current one. */
-  cancelPresumedMutations(presumedKey: string, sessionId: string): void {
-    const outbox = new Outbox(this.storage!, presumedKey);
-    const cancelEntry = async (entry: OutboxEntry) => {
-      if (entry.record?.presumedSessionId !== sessionId) return;
-      const mutation = this.#createMutation({ record: entry.record, identity: { presumedKey } }, entry);
-      const error = await revokeMutation(mutation, entry, createUnknownUserError(mutation));
-      this.listener.handleRestoredOutcome(describeMutation(mutation), error);
-    };
-    // The restore skips a queue that another client has locked.
-    void outbox.track(outbox.storage.recordContradiction(presumedKey, sessionId));
-    void outbox.track(outbox.restore().then((entries) => Promise.all(entries.map(cancelEntry))));
-    outbox.close();
-  }
-
   handleConnect(): void {
-    // Without exclusive locks, another client may send a stored mutation first.
-    for (const mutation of this.#mutations) if (mutation.entry?.outbox.isShared) mutation.onPossibleCommit?.();
     this.#synchronizeStorage();
     this.#sendWindow();
   }
@@ -195,7 +166,7 @@ export class MutationQueue {
   close(cause: Error): void {
     clearTimeout(this.#retryTimer);
     clearTimeout(this.#storageRetryTimer);
-    clearInterval(this.#storageTimer);
+    clearTimeout(this.#storageTimer);
     this.handleDisconnect();
     this.#outbox?.close();
     this.#outbox = undefined;
@@ -209,10 +180,11 @@ export class MutationQueue {
       length: JSON.stringify(request.record.call.args).length,
       entry,
       isAttempted: false,
-      isInDoubt: request.record.mayBeSent || entry?.isClaimedElsewhere === true,
+      isInDoubt: request.record.mayBeSent,
       isCancelled: false,
+      storageRetryCount: 0,
       handleAbort: () => {
-        this.#cancel(mutation, toError(request.signal?.reason));
+        this.#abort(mutation, toError(request.signal?.reason));
         this.#sendWindow();
       },
     };
@@ -230,7 +202,7 @@ export class MutationQueue {
   #sendWindow(): void {
     if (!this.connection.isConnected || this.#restoreCount > 0 || this.#retryTimer) return;
     if (this.#failureCount > 0 && this.#inFlight.size > 0) return;
-    if (this.#outbox?.hasRestored === false && this.#scheduleStorageRetry()) return;
+    if (this.#outbox?.hasRestored === false) return this.#scheduleStorageRetry();
     let windowLength = 0;
     let isBlocked = false;
     for (const mutation of this.#mutations.slice(0, this.#failureCount > 0 ? 1 : MAX_WINDOW_COUNT)) {
@@ -254,12 +226,10 @@ export class MutationQueue {
       if (entry) {
         if (entry.uncheckedTimeMs !== undefined) return this.#sendProbe(entry.uncheckedTimeMs);
         if (entry.isDeferred) return;
-        if (!entry.sendableId) return this.#handleUnsendable(mutation, entry);
-        if (entry.record) this.#storageRetryCount = 0;
+        if (!entry.sendableId) return this.#scheduleStorageRetry();
         if (entry.sendableId !== mutation.record.requestId) {
           mutation.record = { ...mutation.record, requestId: entry.sendableId };
         }
-        mutation.isInDoubt ||= entry.isClaimedElsewhere;
       }
       this.#send(mutation);
     }
@@ -287,31 +257,36 @@ export class MutationQueue {
     this.#sendWindow();
   }
 
-  /** Handles a mutation that would run twice if it were sent, since another client may use another request id. */
-  #handleUnsendable(mutation: QueuedMutation, entry: OutboxEntry): void {
-    if (entry.removalCause === "finished" && !mutation.onSettled) {
-      this.#remove(mutation);
-    } else if (entry.removalCause) {
-      const cause = new Error("its record was removed from the storage, and another client may have sent it");
-      this.#settle(mutation, createUnknownOutcome(mutation, "may have committed", cause));
-    } else if (this.#scheduleStorageRetry()) {
-      return;
-    } else {
-      const cause = new Error("its request id could not be stored");
-      this.#settle(mutation, createUnknownOutcome(mutation, "is left for the next client of its user", cause));
-    }
-    queueMicrotask(() => this.#sendWindow());
-  }
-
-  /** Returns false if the retries are used up. */
-  #scheduleStorageRetry(): boolean {
-    if (this.#storageRetryCount >= MAX_STORAGE_RETRY_COUNT) return false;
+  /** The storage blocks the queue: it cannot be read, or cannot record the request id of a stored mutation. */
+  #scheduleStorageRetry(): void {
     this.#storageRetryTimer ??= setTimeout(() => {
       this.#storageRetryTimer = undefined;
-      this.#storageRetryCount++;
+      for (const mutation of this.#mutations.filter(({ isAttempted }) => !isAttempted)) {
+        mutation.storageRetryCount++;
+        if (mutation.storageRetryCount > MAX_STORAGE_RETRY_COUNT) this.#rejectBlockedCall(mutation);
+      }
       this.#synchronizeStorage();
     }, STORAGE_RETRY_MS);
-    return true;
+  }
+
+  /** A stored mutation keeps its position, and continues like a restored mutation. */
+  #rejectBlockedCall(mutation: QueuedMutation): void {
+    const { onSettled } = mutation;
+    if (!onSettled || mutation.isCancelled) return;
+    const cause = new ReadsetError(
+      "unavailable",
+      "the storage is failing, and stored mutations must run first; see storageError, or set the option storage to null",
+    );
+    if (!mutation.entry?.record) return this.#abort(mutation, cause);
+    mutation.signal?.removeEventListener("abort", mutation.handleAbort);
+    Object.assign(mutation, {
+      onSettled: undefined,
+      onPossibleCommit: undefined,
+      signal: undefined,
+      description: undefined,
+    });
+    this.listener.handleChange();
+    onSettled(createUnknownOutcome(mutation, "is stored, and runs once the storage works", cause));
   }
 
   #send(mutation: QueuedMutation): void {
@@ -348,6 +323,11 @@ export class MutationQueue {
     this.#settle(mutation, outcome);
   }
 
+  /** Ends a mutation that no server has refused. */
+  #abort(mutation: QueuedMutation, cause: Error): void {
+    this.#cancel(mutation, createAbortError(getCallerId(mutation.record), cause));
+  }
+
   /** Ends a mutation for which the server has no outcome. It certainly wrote nothing only once its record is gone. */
   #cancel(mutation: QueuedMutation, cause: Error): void {
     const { entry } = mutation;
@@ -358,8 +338,11 @@ export class MutationQueue {
       this.#settle(mutation, cause);
     } else if (!mutation.isCancelled) {
       mutation.isCancelled = true;
-      void revokeMutation(mutation, entry, cause).then((error) => {
-        this.#settle(mutation, error);
+      void entry.remove().then((isRevoked) => {
+        this.#settle(
+          mutation,
+          isRevoked ? cause : createUnknownOutcome(mutation, "may still be sent from the storage", cause),
+        );
         this.#sendWindow();
       });
     }
@@ -371,7 +354,7 @@ export class MutationQueue {
       const { entry } = mutation;
       if (mutation.isCancelled) continue;
       if (!entry?.mayBeStored) {
-        this.#cancel(mutation, cause);
+        this.#abort(mutation, cause);
       } else if (mutation.onSettled) {
         this.#settle(
           mutation,
@@ -401,44 +384,36 @@ export class MutationQueue {
 
   #save(mutation: QueuedMutation): void {
     const outbox = this.#outbox;
-    if (!outbox || outbox.identityKey !== getUserKey(mutation.identity) || mutation.isCancelled) return;
-    const { key, isUnconfirmed, sessionId } = mutation.identity;
-    if (isUnconfirmed) mutation.record = { ...mutation.record, unconfirmedSessionId: sessionId! };
-    else if (key === undefined) mutation.record = { ...mutation.record, presumedSessionId: sessionId! };
-    if (outbox.isShared && this.connection.isConnected) mutation.onPossibleCommit?.();
-    mutation.entry ??= new OutboxEntry(outbox);
-    void mutation.entry.save(mutation.record, this.#getSaveContext(mutation)).then(() => {
+    if (!outbox || outbox.identityKey !== mutation.identity.key || mutation.isCancelled) return;
+    if (!mutation.entry && outbox.storage.unlockedItems) {
+      const error = new Error("mutations are not stored, since this page has no Web Locks; serve it over HTTPS");
+      return queueMicrotask(() => outbox.storage.reportError(error));
+    }
+    const entry = (mutation.entry ??= new OutboxEntry(outbox));
+    void entry.save(mutation.record, this.#getSaveContext(mutation)).then(() => {
+      if (entry.isFinishedElsewhere) this.#remove(mutation);
       this.listener.handleChange();
       this.#sendWindow();
     });
   }
 
-  /**
-   * Once there is a token, the unconfirmed mutations of its session are its user's. Those of other sessions fail, as do
-   * those of a session whose first token was another user's.
-   */
-  #resolveUnconfirmed(): void {
-    const identity = this.#identity;
-    if (identity.key === undefined) return;
-    for (const mutation of this.#mutations.filter((mutation) => isSameUser(mutation.identity, identity))) {
-      if (this.#outbox?.isContradicted(mutation.record.presumedSessionId)) {
-        this.#cancel(mutation, createUnknownUserError(mutation));
-        continue;
-      }
-      const { unconfirmedSessionId, ...record } = mutation.record;
-      if (unconfirmedSessionId === undefined) continue;
-      if (unconfirmedSessionId === identity.sessionId) this.#save(Object.assign(mutation, { record, identity }));
-      else this.#cancel(mutation, createUnknownUserError(mutation));
-    }
-  }
-
   #synchronizeStorage(): void {
     this.#minAcceptedTimeMs = Infinity;
     this.#maxExpiredTimeMs = -Infinity;
-    this.storage?.repeatFailedSignOut();
-    for (const mutation of this.#mutations) if (mutation.entry?.hasSaveFailed) this.#save(mutation);
+    for (const mutation of this.#mutations.filter(({ entry }) => entry?.hasSaveFailed)) {
+      // An id that could not be stored would expire while the storage fails.
+      if (mutation.unsentRecord && !mutation.entry!.sendableId) this.#withdrawRequestId(mutation);
+      else this.#save(mutation);
+    }
     // While offline, the mutations of a tab that reloads are left for its next page, which shows them and keeps order.
-    if (this.connection.isConnected) this.#restore();
+    if (this.connection.isConnected || !this.#outbox?.hasRestored) this.#restore();
+    else this.#scheduleSynchronization();
+  }
+
+  /** In a hidden tab, Chromium runs an interval once a minute, but not a timer that an answer of the storage has set. */
+  #scheduleSynchronization(): void {
+    clearTimeout(this.#storageTimer);
+    if (this.#outbox) this.#storageTimer = setTimeout(() => this.#synchronizeStorage(), STORAGE_INTERVAL_MS);
   }
 
   #restore(): void {
@@ -447,19 +422,35 @@ export class MutationQueue {
     this.#restoreCount++;
     void outbox.restore().then((entries) => {
       this.#restoreCount--;
-      if (outbox === this.#outbox && entries.length > 0) this.#insertRestored(entries, { key: outbox.identityKey });
-      if (outbox === this.#outbox) this.#resolveUnconfirmed();
+      if (outbox === this.#outbox && entries.length > 0) this.#insertRestored(entries, outbox.identityKey);
+      this.#scheduleSynchronization();
       this.#sendWindow();
     });
   }
 
   /** Merges `entries` by position with the mutations that this client has not attempted. */
-  #insertRestored(entries: OutboxEntry[], identity: Identity): void {
+  #insertRestored(entries: OutboxEntry[], key: string): void {
+    const identity = { key, isNamed: true, getToken: undefined };
     const restored = entries.map((entry) => this.#createMutation({ record: entry.record!, identity }, entry));
     const getRank = ({ isAttempted, entry }: QueuedMutation) =>
       isAttempted ? 0 : (entry?.position ?? Number.MAX_SAFE_INTEGER);
     this.#mutations = [...this.#mutations, ...restored].sort((a, b) => getRank(a) - getRank(b));
     this.listener.handleChange();
+    for (const mutation of restored) this.#discardIfDefective(mutation);
+  }
+
+  #discardIfDefective(mutation: QueuedMutation): void {
+    switch (mutation.entry?.restored?.defect) {
+      case "cancelled":
+        void mutation.entry.remove();
+        this.#remove(mutation);
+        break;
+      case "unknownUser":
+        this.#cancel(mutation, createUnknownUserError(mutation));
+        break;
+      case "unknownRequestId":
+        this.#cancel(mutation, new Error("an earlier release stored several request ids for it"));
+    }
   }
 }
 
@@ -467,23 +458,12 @@ function getCallerId({ requestId, isRequestIdGenerated }: MutationRecord): strin
   return isRequestIdGenerated ? undefined : requestId;
 }
 
-/** Removes the record of `mutation`, and resolves to `cause` only if it is certain that no client has sent it. */
-async function revokeMutation(mutation: QueuedMutation, entry: OutboxEntry, cause: Error): Promise<Error> {
-  if ((await entry.revoke()) && !mutation.isInDoubt) return cause;
-  return createUnknownOutcome(mutation, "is still stored, or another client has restored it", cause);
-}
-
-function isFromSession(mutation: QueuedMutation, identity: Identity): boolean {
-  const sessionId = mutation.record.presumedSessionId;
-  return mutation.identity === identity || (sessionId !== undefined && sessionId === identity.sessionId);
-}
-
 function createUnknownOutcome({ record }: QueuedMutation, state: string, cause: Error): ReadsetError {
   return new ReadsetError("outcome_unknown", `mutation ${record.call.function} ${state}: ${cause.message}`, { cause });
 }
 
 function createUnknownUserError({ record }: QueuedMutation): ReadsetError {
-  const message = `mutation ${record.call.function} was made while getToken failed, and its user is unknown`;
+  const message = `mutation ${record.call.function} was stored by an earlier release while getToken failed, and its user is unknown`;
   return new ReadsetError("unauthenticated", message);
 }
 

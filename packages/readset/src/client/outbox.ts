@@ -1,16 +1,9 @@
-import { v4 as createQueueId } from "uuid";
-import { ClaimTable, type RecordClaims } from "./claims.js";
-import { getContradictionKey, KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
-import { toError } from "./errors.js";
-import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
-import { decodeRecord, OutboxEntry } from "./outbox-entry.js";
+import type { ClusterStorage } from "./cluster-storage.js";
+import { acquireFreeLocks, releaseLocks, type ReleaseLock } from "./locks.js";
+import { OutboxEntry } from "./outbox-entry.js";
+import { createRequestId as createUniqueId } from "./protocol.js";
+import { getPosition, getQueueName, KeyListing, RECORD_PREFIXES, RESERVE_PREFIX } from "./record.js";
 
-/**
- * New records get the first. A client of format version 1 must not find them: it would send an initial request id that
- * has expired, and ignore claims and presumed users.
- */
-const RECORD_PREFIXES = ["readset/2", KEY_PREFIX];
-const RESERVE_PREFIX = `${KEY_PREFIX}/reserve/`;
 const RESERVE_LENGTH = 8192;
 
 /** The outboxes of this process that are closed, but hold their locks until their writes are done. */
@@ -19,50 +12,56 @@ const closingOutboxes = new Map<Outbox, Promise<unknown>>();
 /**
  * The stored mutations of one user that one client is responsible for.
  *
- * A client writes to a queue of its own, and locks it for as long as it runs. A queue without a lock is an orphan, which
- * another client locks and restores. So each record has one writer, and never gets two request ids. Where locks do not
- * reach other processes, the queue of a running client looks like an orphan too, and clients agree on ids through `claims`.
+ * A client appends to one queue, and locks it for as long as it runs. A queue without a lock is an orphan, which another
+ * client locks and restores. So each record has one writer, and never gets two request ids. A client that starts with
+ * orphans appends to the newest, so that a tab's reloads leave one queue, which two other tabs cannot divide.
  */
 export class Outbox {
-  readonly claims: ClaimTable;
-  /** Other clients may restore the records of this one while it runs. */
-  readonly isShared = !areLocksExclusive();
-  /** A restore has succeeded, so the stored queue is known. */
-  hasRestored = false;
-  /** Of the user's records, for each of `RECORD_PREFIXES`. */
-  readonly #userPrefixes: readonly string[];
-  readonly #queueName: string;
+  /** The key prefixes of the user's records. */
+  readonly #userPrefixes = new Set<string>();
+  /** How many of `#userPrefixes` a restore has covered. */
+  #restoredPrefixCount = 0;
+  /** Of every queue that this client may append to. */
+  readonly #queuePrefix: string;
+  /** The first restore that succeeds chooses it. */
+  #queueName: string | undefined;
   readonly #locks = new Map<string, ReleaseLock>();
   readonly #operations = new Set<Promise<unknown>>();
-  /** Precedes every write, so that new positions follow the restored ones even if the clock has gone back. */
+  /** Precedes every write, so that new positions follow the restored positions even if the clock has gone back. */
   #lastRestore: Promise<unknown>;
   #lastPosition = 0;
-  #restoreError: Error | undefined;
-  readonly #restoredKeys = new Set<string>();
-  /** Of the last restore. */
-  #allKeys: ReadonlySet<string> = new Set();
+  #restoreError: unknown;
 
   constructor(
     readonly storage: ClusterStorage,
     readonly identityKey: string,
   ) {
-    const queueId = createQueueId();
-    this.claims = new ClaimTable(storage.items, queueId);
-    this.#userPrefixes = RECORD_PREFIXES.map((prefix) => `${prefix}/${identityKey || "anonymous"}/`);
-    this.#queueName = `${this.#userPrefixes[0]}${storage.serverHashes.join()}/${queueId}`;
-    this.#lastRestore = this.track(this.#lockOwnQueue());
+    this.addUserKey(identityKey);
+    this.#queuePrefix = `${[...this.#userPrefixes][0]}${storage.serverHashes.join()}/`;
+    const predecessors = [...closingOutboxes].filter(([outbox]) => this.#isRestorable(outbox.#queuePrefix));
+    this.#lastRestore = Promise.all(predecessors.map(([, released]) => released));
+  }
+
+  /** The user's stored mutations are known, so a new mutation overtakes none of them. */
+  get hasRestored(): boolean {
+    return this.#restoredPrefixCount === this.#userPrefixes.size;
+  }
+
+  /** Makes later restores include the records under `userKey`, which must be a key of the same user. */
+  addUserKey(userKey: string): void {
+    for (const prefix of RECORD_PREFIXES) this.#userPrefixes.add(`${prefix}/${userKey || "anonymous"}/`);
   }
 
   /** Takes over the user's orphaned queues, and returns their entries. It reports failures and does not reject. */
   restore(): Promise<OutboxEntry[]> {
     const entries = this.#lastRestore.then(async () => {
       try {
+        const prefixCount = this.#userPrefixes.size;
         const orphans = await this.#readOrphans();
-        this.#restoreError = undefined;
-        this.hasRestored = true;
+        this.#restoredPrefixCount = prefixCount;
         return orphans;
       } catch (cause) {
-        this.#restoreError = toError(cause);
+        this.#restoreError = cause;
         this.storage.reportFailure("restore pending mutations", cause);
         return [];
       }
@@ -78,24 +77,20 @@ export class Outbox {
     return (this.#lastPosition = Math.max(this.#lastPosition + 1, Date.now()));
   }
 
-  /** Returns the key of `position` in this client's own queue. It rejects if no record may be written there yet. */
+  /** Returns the key of `position` in this client's queue. It rejects until a restore has succeeded. */
   async getWritableKey(position: number): Promise<string> {
     await this.#lastRestore;
-    if (!this.#locks.has(this.#queueName)) throw new Error("the queue could not be locked");
-    // A record cannot be sent until its claims have been read.
-    if (this.isShared && this.#restoreError) throw this.#restoreError;
+    if (!this.#queueName) throw this.#restoreError;
     return `${this.#queueName}/${position}`;
-  }
-
-  /** Reports whether the last restore found that the first token of the session `sessionId` was another user's. */
-  isContradicted(sessionId: string | undefined): boolean {
-    return sessionId !== undefined && this.#allKeys.has(getContradictionKey(this.identityKey, sessionId));
   }
 
   /** Frees the space that was set aside, so that a queue which has filled the storage can start to drain. */
   async releaseReserve(): Promise<void> {
-    const { items } = this.storage;
-    await Promise.all((await items.getAllKeys()).filter(isReserveKey).map((key) => items.removeItem(key)));
+    await this.removeKeys((await this.storage.items.getAllKeys()).filter(isReserveKey));
+  }
+
+  async removeKeys(keys: readonly string[]): Promise<void> {
+    await Promise.all(keys.map((key) => this.storage.items.removeItem(key)));
   }
 
   /** Makes `close` wait for `operation`, which must not reject. */
@@ -106,12 +101,11 @@ export class Outbox {
 
   /** Leaves the records to other clients, once the operations that have started are done. */
   close(): void {
-    const releaseLocks = () => Promise.all([...this.#locks.values()].map((release) => release()));
     const released = Promise.all(this.#operations).then(async () => {
       // A late write would undo the next holder's request id. It may never end, so the next outbox does not wait for it.
       const timedOutOperations = this.storage.items.waitForTimedOutOperations();
-      if (timedOutOperations) void timedOutOperations.then(releaseLocks);
-      else await releaseLocks();
+      if (timedOutOperations) void timedOutOperations.then(() => releaseLocks(this.#locks));
+      else await releaseLocks(this.#locks);
     });
     closingOutboxes.set(
       this,
@@ -119,71 +113,56 @@ export class Outbox {
     );
   }
 
-  async #lockOwnQueue(): Promise<void> {
-    for (const [outbox, released] of [...closingOutboxes]) {
-      if (this.#isRestorable(outbox.#queueName)) await released;
-    }
-    try {
-      for (const [name, release] of await acquireFreeLocks([this.#queueName])) this.#locks.set(name, release);
-    } catch (cause) {
-      this.storage.reportFailure("lock a queue", cause);
-    }
-  }
-
   async #readOrphans(): Promise<OutboxEntry[]> {
-    const { items } = this.storage;
-    const allKeys = await items.getAllKeys();
-    this.#allKeys = new Set(allKeys);
-    if (!allKeys.some(isReserveKey)) {
-      const reserveWrite = items.setItem(`${RESERVE_PREFIX}${createQueueId()}`, " ".repeat(RESERVE_LENGTH));
-      void this.track(reserveWrite.catch(() => undefined)); // the next restore tries again
-    }
-    await this.claims.removeExpired(allKeys).catch((cause) => this.storage.reportFailure("remove old claims", cause));
-    const queueNames = new Set(this.#selectNewKeys(allKeys).map(getQueueName));
-    if (queueNames.size === 0) return [];
-    const locks = await acquireFreeLocks([...queueNames].filter((name) => !this.#locks.has(name)));
+    const { items, tryLock } = this.storage;
+    let listing = new KeyListing(await items.getAllKeys());
+    void this.track(this.#maintainStorage(listing).catch(() => undefined)); // the next restore tries again
+    const queueNames = new Set(listing.keys.filter((key) => this.#isRestorable(key)).map(getQueueName));
+    const locks = await acquireFreeLocks(
+      tryLock,
+      [...queueNames].filter((name) => !this.#locks.has(name)),
+    );
     try {
       // The previous holder of a lock may have written since the first listing.
-      const currentKeys = await items.getAllKeys();
-      const isLocked = (name: string) => locks.has(name) || this.#locks.has(name);
-      const keys = this.#selectNewKeys(currentKeys).filter((key) => isLocked(getQueueName(key)));
+      if (locks.size > 0) listing = new KeyListing(await items.getAllKeys());
+      const keys = listing.keys.filter((key) => locks.has(getQueueName(key)));
+      keys.sort((a, b) => getPosition(a) - getPosition(b));
       const texts = await Promise.all(keys.map((key) => items.getItem(key)));
+      const lastKey = keys.filter((key) => key.startsWith(this.#queuePrefix)).pop();
+      this.#queueName ??= lastKey ? getQueueName(lastKey) : await this.#createQueue();
       for (const [name, release] of locks) this.#locks.set(name, release);
-      for (const key of keys) this.#restoredKeys.add(key);
-      const claims = this.claims.selectClaims(keys, currentKeys);
-      const reserveKey = currentKeys.find(isReserveKey);
-      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims[index]!, reserveKey));
+      return keys.flatMap((key, index) => this.#decodeEntry(listing, key, texts[index]));
     } catch (error) {
-      await Promise.all([...locks.values()].map((release) => release()));
+      await releaseLocks(locks);
       throw error;
     }
   }
 
-  #isRestorable(key: string): boolean {
-    const { serverHashes } = this.storage;
-    const isOfUser = this.#userPrefixes.some((prefix) => key.startsWith(prefix));
-    return isOfUser && serverHashes.some((hash) => key.split("/")[3]?.includes(hash));
+  async #createQueue(): Promise<string> {
+    const name = `${this.#queuePrefix}${createUniqueId()}`;
+    const release = await this.storage.tryLock(name);
+    if (!release) throw new Error(`tryLock refused the unused name ${name}`);
+    this.#locks.set(name, release);
+    return name;
   }
 
-  #selectNewKeys(keys: readonly string[]): string[] {
-    return keys.filter(
-      (key) => this.#isRestorable(key) && getQueueName(key) !== this.#queueName && !this.#restoredKeys.has(key),
-    );
+  async #maintainStorage(listing: KeyListing): Promise<void> {
+    await this.removeKeys(listing.listExpiredMarkers());
+    if (this.storage.unlockedItems || listing.keys.some(isReserveKey)) return;
+    await this.storage.items.setItem(`${RESERVE_PREFIX}0`, " ".repeat(RESERVE_LENGTH));
+  }
+
+  #isRestorable(key: string): boolean {
+    const isOfUser = [...this.#userPrefixes].some((prefix) => key.startsWith(prefix));
+    return isOfUser && this.storage.serverHashes.some((hash) => key.split("/")[3]?.includes(hash));
   }
 
   /** Reports a damaged record and leaves it in place. */
-  #decodeEntry(
-    key: string,
-    text: string | null | undefined,
-    claims: RecordClaims,
-    reserveKey: string | undefined,
-  ): OutboxEntry[] {
-    if (typeof text !== "string") return []; // it was removed after the listing
+  #decodeEntry(listing: KeyListing, key: string, text: string | null | undefined): OutboxEntry[] {
+    if (typeof text !== "string") return []; // the storage was cleared after the listing
+    this.#lastPosition = Math.max(this.#lastPosition, getPosition(key));
     try {
-      const [record, isClaimed] = [decodeRecord(text, claims), claims.requestIds.length > 0];
-      const entry = new OutboxEntry(this, { key, record, isClaimed, reserveKey });
-      this.#lastPosition = Math.max(this.#lastPosition, entry.position);
-      return [entry];
+      return [new OutboxEntry(this, listing.decodeRecord(key, text))];
     } catch (cause) {
       this.storage.reportFailure(`decode the record ${key}`, cause);
       return [];
@@ -193,8 +172,4 @@ export class Outbox {
 
 function isReserveKey(key: string): boolean {
   return key.startsWith(RESERVE_PREFIX);
-}
-
-function getQueueName(key: string): string {
-  return key.slice(0, key.lastIndexOf("/"));
 }

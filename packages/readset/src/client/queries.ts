@@ -1,8 +1,8 @@
 import { getBackoffMs } from "./backoff.js";
 import type { Connection } from "./connection.js";
 import { toError } from "./errors.js";
+import { isSameUser, type Identity } from "./identity.js";
 import { decodeError, type AddressedLine, type Call } from "./protocol.js";
-import { isSameUser, type Identity } from "./token.js";
 import type { Reply } from "./types.js";
 
 /**
@@ -74,9 +74,7 @@ export class QueryRunner {
   /** Rejects every query, except those of `keptIdentity`. */
   rejectAll(cause: Error, keptIdentity?: Identity): void {
     for (const query of [...this.#queries.values()]) {
-      const { identity } = query;
-      const isUserUnknown = identity.isUnconfirmed && identity.sessionId !== keptIdentity?.sessionId;
-      if (!keptIdentity || isUserUnknown || !isSameUser(identity, keptIdentity)) this.#settle(query, cause);
+      if (!keptIdentity || !isSameUser(query.identity, keptIdentity)) this.#settle(query, cause);
     }
   }
 

@@ -1,4 +1,5 @@
 import { openDB, type IDBPDatabase } from "idb";
+import { tryProcessLock, type TryLock } from "./locks.js";
 
 /**
  * A persistent map of strings that holds pending mutations. React Native's `AsyncStorage` is one. A write must be
@@ -9,13 +10,32 @@ export interface MutationStorage {
   getItem(key: string): Promise<string | null | undefined>;
   setItem(key: string, value: string): Promise<void>;
   removeItem(key: string): Promise<void>;
+  /** Keeps two clients from sending one queue. Optional where there are Web Locks, and in React Native. */
+  tryLock?: TryLock;
 }
 
 const DATABASE_NAME = "readset";
 const STORE_NAME = "mutations";
 
 export function createDefaultStorage(): MutationStorage | null {
+  try {
+    void globalThis.sessionStorage;
+  } catch {
+    return null; // the browser denies this page all storage, as in a sandboxed frame or when cookies are blocked
+  }
   return typeof indexedDB === "undefined" ? null : new IndexedDbStorage();
+}
+
+/** Adds locks to a storage that only one process uses at a time. With a second process, a mutation could run twice. */
+export function createSingleProcessStorage(storage: MutationStorage): MutationStorage {
+  checkStorage(storage);
+  return {
+    getAllKeys: () => storage.getAllKeys(),
+    getItem: (key) => storage.getItem(key),
+    setItem: (key, value) => storage.setItem(key, value),
+    removeItem: (key) => storage.removeItem(key),
+    tryLock: tryProcessLock,
+  };
 }
 
 export function checkStorage(storage: MutationStorage): void {
@@ -28,7 +48,7 @@ export function checkStorage(storage: MutationStorage): void {
 type Changes = Map<string, string | undefined>;
 
 /** Writes that arrive during a commit share the next one, so a burst costs two disk syncs. */
-class IndexedDbStorage implements MutationStorage {
+export class IndexedDbStorage implements MutationStorage {
   #database: Promise<IDBPDatabase> | undefined;
   /** Deletes have a batch of their own, which also commits when the quota is used up. */
   readonly #nextBatches = new Map<"put" | "delete", { changes: Changes; committed: Promise<void> }>();
@@ -48,6 +68,23 @@ class IndexedDbStorage implements MutationStorage {
 
   removeItem(key: string): Promise<void> {
     return this.#write(key, undefined);
+  }
+
+  /** In one transaction, reads `key` and the keys that start with `prefix`, and stores the items that `update` returns. */
+  updateItems(
+    key: string,
+    prefix: string,
+    update: (value: string | undefined, prefixedKeys: string[]) => Record<string, string>,
+  ): Promise<void> {
+    return this.#useDatabase(async (database) => {
+      const { store, done } = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+      const reads = Promise.all([store.get(key), store.getAllKeys(IDBKeyRange.bound(prefix, `${prefix}\uffff`))]);
+      const writes = reads.then(([value, keys]) => {
+        const items = Object.entries(update(value as string | undefined, keys as string[]));
+        return Promise.all(items.map(([itemKey, itemValue]) => store.put(itemValue, itemKey)));
+      });
+      await Promise.all([writes, done]);
+    });
   }
 
   #write(key: string, value: string | undefined): Promise<void> {

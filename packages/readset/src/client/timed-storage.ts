@@ -1,7 +1,7 @@
 import type { MutationStorage } from "./storage.js";
 
 const STORAGE_TIMEOUT_MS = 5000;
-/** Applies until the first listing of keys. A timeout of that lets new mutations overtake the stored ones. */
+/** Applies until the first listing of keys, which opens the storage. */
 const OPEN_TIMEOUT_MS = 20_000;
 /** Time is counted in ticks, so that a suspension of the process counts as one. */
 const TICK_MS = 1000;
@@ -30,7 +30,7 @@ export class TimedStorage implements MutationStorage {
   }
 
   getAllKeys(): Promise<readonly string[]> {
-    return this.#runOperation(async () => {
+    return this.runOperation(async () => {
       const keys = await this.items.getAllKeys();
       this.#timeoutMs = STORAGE_TIMEOUT_MS;
       return keys;
@@ -38,18 +38,18 @@ export class TimedStorage implements MutationStorage {
   }
 
   getItem(key: string): Promise<string | null | undefined> {
-    return this.#runOperation(async () => this.items.getItem(key));
+    return this.runOperation(async () => this.items.getItem(key));
   }
 
   setItem(key: string, value: string): Promise<void> {
-    return this.#runOperation(async () => this.items.setItem(key, value));
+    return this.runOperation(async () => this.items.setItem(key, value));
   }
 
   removeItem(key: string): Promise<void> {
-    return this.#runOperation(async () => this.items.removeItem(key));
+    return this.runOperation(async () => this.items.removeItem(key));
   }
 
-  #runOperation<T>(operation: () => Promise<T>): Promise<T> {
+  runOperation<T>(operation: () => Promise<T>): Promise<T> {
     return new Promise((resolve, reject) => {
       if (this.#hasTimedOut) throw new Error(`an earlier operation has had no result for ${this.#timeoutMs} ms`);
       if (this.#pending.add(reject).size === 1) this.#restartTimer();

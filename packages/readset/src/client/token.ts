@@ -1,9 +1,9 @@
 import { toError } from "./errors.js";
-import { hashText } from "./protocol.js";
+import { hashText, parseValue } from "./protocol.js";
 
 /**
- * Returns the caller's JWT, or null for an anonymous caller. `forceRefresh` is true when the last token was refused or
- * is about to expire, so a cached one will not do. A call that throws, or outlasts `signal`, is repeated later.
+ * Returns the caller's JWT, or null if there is none. `forceRefresh` is true when the last token was refused or
+ * is about to expire, so a cached token will not do. A call that throws, or outlasts `signal`, is repeated later.
  */
 export type GetToken = (request: {
   forceRefresh: boolean;
@@ -33,38 +33,31 @@ export async function fetchToken(getToken: GetToken, forceRefresh: boolean, life
   }
 }
 
-/** The user for whom a request was made. */
-export interface Identity {
-  /** See `getIdentityKey`. It is unknown until `getToken` has returned. */
-  key?: string;
-  /** The key of the last user of this storage, for whom mutations are stored while `getToken` fails. */
-  presumedKey?: string;
-  /** Of the `Session` of `getToken`. */
-  sessionId?: string | undefined;
-  /** The sign-in has changed, and has had no token of the user `presumedKey`, so the caller may be someone else. */
-  isUnconfirmed?: boolean;
-  /** `setAuth` has replaced an identity that had a user. */
-  isReplacement?: boolean;
-}
-
-export function getUserKey({ key, presumedKey }: Identity): string | undefined {
-  return key ?? presumedKey;
-}
-
-export function isSameUser(a: Identity, b: Identity): boolean {
-  return a === b || (getUserKey(a) !== undefined && getUserKey(a) === getUserKey(b));
+/** Returns undefined unless `token` is a JWT. Only the server verifies the signature and the types of the claims. */
+export function parseClaims(token: string): { iss?: string; sub?: string } | undefined {
+  try {
+    return (
+      (parseValue(Uint8Array.from(decodePayload(token), (character) => character.charCodeAt(0))) as object) ?? undefined
+    );
+  } catch {
+    return undefined;
+  }
 }
 
 /**
  * Returns a hash that is equal for two tokens of one user, or "" for an anonymous caller. A token that is not a JWT
- * stands for itself.
+ * stands for itself. Earlier releases stored mutations under this hash, so it must not change.
  */
 export function getIdentityKey(token: string): string {
   try {
-    const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    const { iss, sub } = JSON.parse(payload) as { iss?: unknown; sub?: unknown };
+    const { iss, sub } = JSON.parse(decodePayload(token)) as { iss?: unknown; sub?: unknown };
     return hashText(JSON.stringify([iss, sub]));
   } catch {
     return token && hashText(token);
   }
+}
+
+/** Returns one character for each byte of a JWT's payload. */
+function decodePayload(token: string): string {
+  return atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
 }

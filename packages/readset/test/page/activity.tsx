@@ -3,7 +3,11 @@ import { createRoot } from "react-dom/client";
 import { ReadsetClient } from "readset/client";
 import { ReadsetProvider, usePendingMutations, useQuery } from "readset/react";
 
-const client = new ReadsetClient({ urls: new URLSearchParams(location.search).getAll("url"), getToken: () => "ada" });
+const client = new ReadsetClient({
+  urls: new URLSearchParams(location.search).getAll("url"),
+  user: "ada",
+  getToken: () => "ada",
+});
 client.mutate("m:ofAda").catch(() => undefined);
 
 function Profile() {
@@ -17,7 +21,7 @@ function App() {
   return (
     <ReadsetProvider client={client}>
       <button onClick={() => setIsVisible(!isVisible)}>Toggle</button>
-      <button onClick={() => client.setAuth(() => "ben")}>Switch</button>
+      <button onClick={() => client.setAuth({ user: "ben", getToken: () => "ben" })}>Switch</button>
       <Activity mode={isVisible ? "visible" : "hidden"}>
         <Profile />
       </Activity>

@@ -1,6 +1,6 @@
 import { createRoot } from "react-dom/client";
 import { ReadsetClient } from "readset/client";
-import { ReadsetProvider, useMutation, usePendingMutations } from "readset/react";
+import { ReadsetProvider, useConnectionState, useMutation, usePendingMutations } from "readset/react";
 import { api } from "../api";
 
 const parameters = new URLSearchParams(location.search);
@@ -15,7 +15,7 @@ const client = new ReadsetClient({
 
 // An empty token stands for an identity provider that is unreachable.
 const token = parameters.get("token");
-if (token !== null) client.setAuth(() => token || Promise.reject(new Error("offline")));
+if (token !== null) client.setAuth({ user: "ada", getToken: () => token || Promise.reject(new Error("offline")) });
 
 function Outbox() {
   const pending = usePendingMutations(api.logs.append);
@@ -24,6 +24,10 @@ function Outbox() {
       {args.entry} is not saved yet{isStored ? "" : ": keep this page open"}
     </p>
   ));
+}
+
+function StorageWarning() {
+  return <output>{useConnectionState().storageError?.message}</output>;
 }
 
 function AppendField() {
@@ -35,5 +39,6 @@ createRoot(document.getElementById("root")!).render(
   <ReadsetProvider client={client}>
     <AppendField />
     <Outbox />
+    <StorageWarning />
   </ReadsetProvider>,
 );

@@ -17,10 +17,11 @@ const executablePath =
 /** Test options that skip a test if there is no browser. With CI set, the test runs and fails instead. */
 export const NEEDS_BROWSER = { skip: !executablePath && !process.env["CI"] && MISSING_BROWSER };
 
-export function launchBrowser(): Promise<Browser> {
+export function launchBrowser({ hasBackForwardCache = false } = {}): Promise<Browser> {
   if (!executablePath) throw new Error(`this test ${MISSING_BROWSER}`);
   return chromium.launch({
     executablePath,
+    ignoreDefaultArgs: hasBackForwardCache ? ["--disable-back-forward-cache"] : [],
     args: ["--disable-quic", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`, "--no-proxy-server"],
   });
 }

@@ -11,7 +11,7 @@ const runBundle = compileFunction(outputFiles[0]!.text, ["module", "require", "g
   ...args: unknown[]
 ) => void;
 
-/** Returns a copy of the client package with its own locks, sessions and clock, as in another process. */
+/** Returns a copy of the client package with its own clock, as in another process. */
 export function loadPackageCopy(clockOffsetMs = 0): typeof ClientPackage {
   const module = {} as { exports: typeof ClientPackage };
   runBundle(module, createRequire(import.meta.url), () => Date.now() + clockOffsetMs);

@@ -49,7 +49,7 @@ export interface ModelSession {
 }
 
 export class Simulation {
-  /** Every run of a mutation, in the order of the commits. A token is the name of its user. */
+  /** Every run of a mutation, in the order of the commits. `user` is the caller's token. */
   readonly commits: { functionName: string; user: string }[] = [];
   readonly items = new Map<string, string>();
   storageFault: StorageFault = "none";
@@ -68,7 +68,7 @@ export class Simulation {
 
   constructor(
     seed: number,
-    private readonly options: { hasWebLocks: boolean; retentionMs: number },
+    private readonly options: { retentionMs: number },
   ) {
     this.#randomState = Math.imul(seed, 0x9e3779b1) || 1;
   }
@@ -118,7 +118,7 @@ export class Simulation {
     runBundle(
       module,
       () => ({ WebSocket: this.#createSocketClass(page) }),
-      this.options.hasWebLocks ? { isSecureContext: true, navigator: { locks: this.#createLocks(page) } } : {},
+      { isSecureContext: true, navigator: { locks: this.#createLocks(page) } },
       {
         getItem: (key: string) => tabItems.get(key),
         setItem: (key: string, value: string) => tabItems.set(key, value),

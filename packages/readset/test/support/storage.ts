@@ -1,10 +1,12 @@
 import { setImmediate } from "node:timers/promises";
 import type { MutationStorage } from "readset/client";
+import { tryProcessLock } from "../../src/client/locks";
 
 /** One process's view of `items`. */
 export class MemoryStorage implements MutationStorage {
   /** Runs before each write, which it may delay or fail. */
   beforeWrite: (value: string | undefined) => Promise<void> | void = () => undefined;
+  readonly tryLock = tryProcessLock;
   #hasCrashed = false;
 
   constructor(readonly items = new Map<string, string>()) {}
@@ -28,9 +30,7 @@ export class MemoryStorage implements MutationStorage {
   }
 
   listRecords(): string[] {
-    return [...this.items]
-      .filter(([key]) => !/last-user|claim|contradicted|reserve/.test(key))
-      .map(([, value]) => value);
+    return [...this.items].filter(([key]) => !/claim|reserve/.test(key)).map(([, value]) => value);
   }
 
   /** In reverse, since a storage promises no order. */
