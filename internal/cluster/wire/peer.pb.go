@@ -547,7 +547,8 @@ func (x *LogEntry) GetData() []byte {
 	return nil
 }
 
-// SnapshotChunk carries engine pairs in key order. One chunk is in flight at a time.
+// SnapshotChunk carries engine pairs. One chunk is in flight at a time. The pairs are in key order, except that a resumable
+// snapshot begins with the region's state, in chunks of its own.
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -558,6 +559,9 @@ type SnapshotChunk struct {
 	IsLast        bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	FirstLogIndex uint64                 `protobuf:"varint,7,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"` // first chunk only; of the sender's log
 	RegionId      uint64                 `protobuf:"varint,8,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	IsResumable   bool                   `protobuf:"varint,9,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"` // first chunk only
+	EndsState     bool                   `protobuf:"varint,10,opt,name=ends_state,json=endsState,proto3" json:"ends_state,omitempty"`      // of a resumable snapshot
+	Resumption    *SnapshotResumption    `protobuf:"bytes,11,opt,name=resumption,proto3" json:"resumption,omitempty"`                      // second chunk only; repeats the field of the first acknowledgement
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,19 +652,94 @@ func (x *SnapshotChunk) GetRegionId() uint64 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetIsResumable() bool {
+	if x != nil {
+		return x.IsResumable
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetEndsState() bool {
+	if x != nil {
+		return x.EndsState
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetResumption() *SnapshotResumption {
+	if x != nil {
+		return x.Resumption
+	}
+	return nil
+}
+
+// SnapshotResumption describes the part of an earlier snapshot that a replica has stored.
+type SnapshotResumption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`                         // of its state
+	EngineKey     []byte                 `protobuf:"bytes,2,opt,name=engine_key,json=engineKey,proto3" json:"engine_key,omitempty"` // from which it lacks rows and request records
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotResumption) Reset() {
+	*x = SnapshotResumption{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotResumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotResumption) ProtoMessage() {}
+
+func (x *SnapshotResumption) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotResumption.ProtoReflect.Descriptor instead.
+func (*SnapshotResumption) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotResumption) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SnapshotResumption) GetEngineKey() []byte {
+	if x != nil {
+		return x.EngineKey
+	}
+	return nil
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	IsRefused     bool                   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	RegionId      uint64                 `protobuf:"varint,4,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Resumption    *SnapshotResumption    `protobuf:"bytes,5,opt,name=resumption,proto3" json:"resumption,omitempty"` // for the first chunk of a resumable snapshot, if the sender is to continue an earlier one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +751,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +764,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -714,6 +793,13 @@ func (x *SnapshotAck) GetRegionId() uint64 {
 		return x.RegionId
 	}
 	return 0
+}
+
+func (x *SnapshotAck) GetResumption() *SnapshotResumption {
+	if x != nil {
+		return x.Resumption
+	}
+	return nil
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -779,7 +865,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x99\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x98\x03\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -789,14 +875,28 @@ const file_peer_proto_rawDesc = "" +
 	"\x05pairs\x18\x05 \x01(\fR\x05pairs\x12\x17\n" +
 	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12&\n" +
 	"\x0ffirst_log_index\x18\a \x01(\x04R\rfirstLogIndex\x12\x1b\n" +
-	"\tregion_id\x18\b \x01(\x04R\bregionId\"\x86\x01\n" +
+	"\tregion_id\x18\b \x01(\x04R\bregionId\x12!\n" +
+	"\fis_resumable\x18\t \x01(\bR\visResumable\x12\x1d\n" +
+	"\n" +
+	"ends_state\x18\n" +
+	" \x01(\bR\tendsState\x12;\n" +
+	"\n" +
+	"resumption\x18\v \x01(\v2\x1b.readset.SnapshotResumptionR\n" +
+	"resumption\"I\n" +
+	"\x12SnapshotResumption\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"engine_key\x18\x02 \x01(\fR\tengineKey\"\xc3\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12\x1b\n" +
-	"\tregion_id\x18\x04 \x01(\x04R\bregionIdB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"\tregion_id\x18\x04 \x01(\x04R\bregionId\x12;\n" +
+	"\n" +
+	"resumption\x18\x05 \x01(\v2\x1b.readset.SnapshotResumptionR\n" +
+	"resumptionB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -810,32 +910,35 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_peer_proto_goTypes = []any{
-	(*PeerBatch)(nil),     // 0: readset.PeerBatch
-	(*StoreAddress)(nil),  // 1: readset.StoreAddress
-	(*Boot)(nil),          // 2: readset.Boot
-	(*RaftMessage)(nil),   // 3: readset.RaftMessage
-	(*LogEntry)(nil),      // 4: readset.LogEntry
-	(*SnapshotChunk)(nil), // 5: readset.SnapshotChunk
-	(*SnapshotAck)(nil),   // 6: readset.SnapshotAck
-	(*Region)(nil),        // 7: readset.Region
+	(*PeerBatch)(nil),          // 0: readset.PeerBatch
+	(*StoreAddress)(nil),       // 1: readset.StoreAddress
+	(*Boot)(nil),               // 2: readset.Boot
+	(*RaftMessage)(nil),        // 3: readset.RaftMessage
+	(*LogEntry)(nil),           // 4: readset.LogEntry
+	(*SnapshotChunk)(nil),      // 5: readset.SnapshotChunk
+	(*SnapshotResumption)(nil), // 6: readset.SnapshotResumption
+	(*SnapshotAck)(nil),        // 7: readset.SnapshotAck
+	(*Region)(nil),             // 8: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
-	2, // 0: readset.PeerBatch.boot:type_name -> readset.Boot
-	2, // 1: readset.PeerBatch.heard:type_name -> readset.Boot
-	3, // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
-	5, // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
-	6, // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
-	1, // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
-	4, // 6: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	3, // 7: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	7, // 8: readset.SnapshotChunk.region:type_name -> readset.Region
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
+	2,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
+	3,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
+	5,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
+	7,  // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
+	1,  // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
+	4,  // 6: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	3,  // 7: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	8,  // 8: readset.SnapshotChunk.region:type_name -> readset.Region
+	6,  // 9: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
+	6,  // 10: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -850,7 +953,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

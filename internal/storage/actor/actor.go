@@ -18,6 +18,7 @@ import (
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/replica"
+	"github.com/readset/readset/internal/storage/snapshot"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/storage/txn"
 )
@@ -68,6 +69,7 @@ type event struct {
 
 func newActor(table *Table, regionID uint64) *actor {
 	a := &actor{table: table, regionID: regionID, now: table.Host.Now(), deadline: host.Forever, disk: disk.New(table.Engine)}
+	a.transfers.partial = snapshot.NewPartial(a.disk, regionID)
 	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
 		a.handlerStepCount.Add(1)
 		defer a.handlerStepCount.Add(1)
@@ -145,6 +147,17 @@ func (a *actor) Post(call func(), isUrgent bool) {
 	}
 }
 
+// startTask runs a read of the disk outside the actor, and then calls onDone in a later batch of events. An error stops the node.
+func (a *actor) startTask(read func() error, onDone func()) {
+	a.table.Tasks.Go(func() {
+		if err := read(); err != nil {
+			a.table.Fail(err)
+		} else {
+			a.Post(onDone, true)
+		}
+	})
+}
+
 // getState returns nil unless the region has a replica that is not empty.
 func (a *actor) getState() *region.State {
 	if a.replica == nil {
@@ -220,6 +233,7 @@ func (a *actor) Confirm(timestamp kv.Timestamp) { a.leader.closed.Confirm(timest
 
 // Apply implements replica.Machine.
 func (a *actor) Apply(entry *raftpb.Entry) {
+	a.abandonResumableSnapshot()
 	state := a.replica.State
 	var own proposedEntry
 	isLegacy := false

@@ -85,6 +85,8 @@ type Tuning struct {
 	CheckpointInterval time.Duration
 	// SnapshotChunkBytes is the size of one snapshot message.
 	SnapshotChunkBytes int
+	// SnapshotPieceBytes is the size above which a region gets a resumable snapshot, and the most that an interruption repeats.
+	SnapshotPieceBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends.
 	SnapshotBytesPerSecond int
 	// HistoryRetention and MaxHistoryBytes bound the recent commits that the node keeps in memory. The oracle keeps an
@@ -111,7 +113,10 @@ func (t Tuning) WithDefaults() Tuning {
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 256<<20)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
+	t.SnapshotPieceBytes = cmp.Or(t.SnapshotPieceBytes, 64<<20)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
+	repairDelay := cmp.Or(t.Placement.RepairDelay, placement.DefaultRepairDelay)
+	t.Placement.MinResumedBytes = cmp.Or(t.Placement.MinResumedBytes, max(uint64(t.SnapshotPieceBytes), uint64(repairDelay.Seconds()*float64(t.SnapshotBytesPerSecond))))
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
 	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)
 	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)

@@ -45,6 +45,8 @@ type leader struct {
 	recordCountTime time.Duration
 	// proposedPinCount holds an operation back, since a transfer of the leadership would drop those commands.
 	proposedPinCount int
+	// retainedLogIndex is the last value that was proposed for region.State.RetainedLogIndex.
+	retainedLogIndex uint64
 
 	// queued are the commands for the next entry, which is due at proposalTime.
 	queued       proposedEntry
@@ -64,7 +66,7 @@ type proposedEntry struct {
 // StartLeading implements replica.Machine.
 func (a *actor) StartLeading() {
 	t, r := a.table, a.replica
-	l := &leader{actor: a, state: r.State, collection: newCollection(a), recordCountTime: a.now}
+	l := &leader{actor: a, state: r.State, collection: newCollection(a), recordCountTime: a.now, retainedLogIndex: r.State.RetainedLogIndex}
 	r.State.Load.TakeRecordCount()
 	l.closed = closedts.NewTracker(func(timestamp kv.Timestamp) {
 		t.Metrics.ConfirmationCount.Inc()

@@ -11,13 +11,6 @@ import (
 	"github.com/readset/readset/internal/storage/replica"
 )
 
-// checkpoint is how far the replica had come at its last periodic checkpoint.
-type checkpoint struct {
-	appliedIndex, sequence uint64
-	// keepsLog says that some member needed the entries of the checkpoint before.
-	keepsLog bool
-}
-
 // load restores the region from its checkpoint and its records in the write-ahead log.
 func (a *actor) load(records []*format.LogRecord) {
 	stored, state := &format.LogState{}, region.Load(a.disk, a.regionID)
@@ -46,7 +39,6 @@ func (a *actor) load(records []*format.LogRecord) {
 	var appliedIndex uint64
 	if state != nil {
 		appliedIndex = state.Applied.Index
-		a.table.setSpan(a.regionID, state.Region)
 	}
 	log := raftlog.Open(a.disk, a.regionID, stored, appliedIndex)
 	for _, record := range records {
@@ -55,6 +47,8 @@ func (a *actor) load(records []*format.LogRecord) {
 		}
 	}
 	a.startReplica(log, state)
+	a.transfers.partial.Load()
+	a.table.setSpan(a.regionID, a.getStoredRegion())
 }
 
 func (a *actor) findOwnReplicaID(state *region.State) uint64 {
@@ -67,7 +61,7 @@ func startLogAtInitialIndex(state *format.LogState) {
 
 func (a *actor) startReplica(log *raftlog.Log, state *region.State) {
 	a.replica = replica.New(replica.Config{Machine: a, Peers: a.table.Peers, WAL: a.table.WAL, RegionID: a.regionID}, log, state)
-	a.checkpoint, a.isStatusChanged = checkpoint{}, true
+	a.checkpoint, a.isStatusChanged = checkpoint{keepsLog: a.hasRetainedLog()}, true
 	a.resetMaintenance()
 	a.replica.Start()
 }
@@ -134,6 +128,7 @@ func (a *actor) destroyReplica() {
 	a.publishRole(false, nil)
 	a.stopLeading()
 	a.closeTransfers()
+	a.abandonResumableSnapshot()
 	a.resetMaintenance()
 	if a.regionID == wire.SystemRegionID {
 		a.table.OracleServer.SetRole(oracle.Role{})
@@ -148,52 +143,5 @@ func (a *actor) destroyReplica() {
 	a.replica, a.destroyedID, a.isStatusChanged = nil, r.ID, true
 	if a.syncEngine(); r.State != nil {
 		a.table.setSpan(a.regionID, nil)
-	}
-}
-
-// writePeriodicCheckpoint also drops what has outlived its use, and skips a replica that has not changed.
-func (a *actor) writePeriodicCheckpoint() {
-	r, previous := a.replica, a.checkpoint
-	if r == nil {
-		return
-	}
-	keepsLog, _ := r.IsLogNeeded(previous.appliedIndex)
-	a.checkpoint = checkpoint{r.GetAppliedIndex(), r.Log.State.Sequence, keepsLog}
-	truncatedIndex := r.Log.State.TruncatedIndex
-	if keepsLog {
-		a.limitLog()
-	} else {
-		r.Log.Truncate(previous.appliedIndex)
-	}
-	a.transfers.backlogBytes = min(a.transfers.backlogBytes, r.Log.GetByteCount())
-	hasOutcomes := r.State != nil && r.State.HasOutcomes()
-	if hasOutcomes {
-		r.State.DropOutcomes(a.table.GetWatermark, a.table.GetSettledWatermark)
-	}
-	if a.checkpoint != previous || hasOutcomes || r.Log.State.TruncatedIndex > truncatedIndex {
-		a.writeCheckpoint()
-	}
-}
-
-// limitLog halves a log that has outgrown its region, since a snapshot is then cheaper.
-//
-// A live follower keeps its entries up to Tuning.MaxLogBytes. The recipient of a snapshot also needs the backlog of its
-// transfer: if it is as fast as the writes, it reaches the middle of the log before that has doubled.
-func (a *actor) limitLog() {
-	r, maxLogBytes := a.replica, a.table.Tuning.MaxLogBytes
-	for r.State != nil && r.Log.GetByteCount() >= min(maxLogBytes, max(2*a.table.Tuning.MinLogBytes, int(r.State.GetByteCount()/8))) {
-		halfIndex := min((r.Log.State.TruncatedIndex+r.Log.GetLastIndex()+1)/2, r.GetAppliedIndex())
-		if _, isNeededNow := r.IsLogNeeded(halfIndex); halfIndex <= r.Log.State.TruncatedIndex || isNeededNow && r.Log.GetByteCount() < maxLogBytes+2*a.transfers.backlogBytes {
-			return
-		}
-		r.Log.Truncate(halfIndex)
-	}
-}
-
-// writeCheckpoint writes the log and the state to the disk's batch, in one piece.
-func (a *actor) writeCheckpoint() {
-	r := a.replica
-	if r.Log.WriteCheckpoint(r.GetAppliedIndex(), a.checkpoint.keepsLog); r.State != nil {
-		r.State.WriteCheckpoint()
 	}
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 type transfers struct {
 	outgoing     []*outgoingTransfer
 	incoming     *snapshot.Receiver // or nil
-	progressTime time.Duration      // of incoming
+	partial      snapshot.Partial
+	progressTime time.Duration // of incoming
 	// backlogBytes is the smallest size of the log since a chunk of an accepted snapshot was last sent.
 	backlogBytes int
 }
@@ -27,6 +29,7 @@ type outgoingTransfer struct {
 	snapshot.Sender
 	term, replicaID uint64
 	peer            *peer.Peer
+	isCancelled     bool
 }
 
 // StartSnapshot implements replica.Machine.
@@ -34,12 +37,19 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 	r, t := a.replica, a.table
 	transfer := &outgoingTransfer{term: r.Term, replicaID: replicaID, peer: to}
 	transfer.Limits = &t.snapshotLimits
-	transfer.Open = func() (engine.Snapshot, *wire.SnapshotChunk) {
+	transfer.Open = func() (engine.Engine, *wire.SnapshotChunk) {
 		a.writeCheckpoint()
-		return a.disk.Flush().NewSnapshot(), &wire.SnapshotChunk{
+		return a.disk.Flush(), &wire.SnapshotChunk{
 			RegionId: a.regionID, TransferId: t.Host.Uint64(), Sequence: 1, Region: r.State.Region, FirstLogIndex: r.Log.State.TruncatedIndex + 1,
-			Message: &wire.RaftMessage{RegionId: a.regionID, From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()},
+			Message:     &wire.RaftMessage{RegionId: a.regionID, From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()},
+			IsResumable: r.State.GetByteCount() > uint64(t.Tuning.SnapshotPieceBytes) && t.GetClusterInfo() != nil,
 		}
+	}
+	transfer.StartRead = func(read func() error, onDone func()) {
+		a.startTask(read, func() {
+			onDone()
+			a.WakeBy(a.now)
+		})
 	}
 	transfer.Send = func(chunk *wire.SnapshotChunk) {
 		if chunk.Sequence > 1 {
@@ -55,7 +65,7 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 func (a *actor) tickTransfers() {
 	r := a.replica
 	a.transfers.outgoing = slices.DeleteFunc(a.transfers.outgoing, func(transfer *outgoingTransfer) bool {
-		wakeTime, isAlive := time.Duration(0), r.IsLeader() && r.Term == transfer.term && r.IsMember(transfer.replicaID) && transfer.peer.IsLive()
+		wakeTime, isAlive := time.Duration(0), !transfer.isCancelled && r.IsLeader() && r.Term == transfer.term && r.IsMember(transfer.replicaID) && transfer.peer.IsLive()
 		if isAlive {
 			wakeTime, isAlive = transfer.Advance(a.now)
 		}
@@ -67,6 +77,9 @@ func (a *actor) tickTransfers() {
 		}
 		return !isAlive
 	})
+	if a.leader != nil {
+		a.leader.updateRetainedLog()
+	}
 	if deadline := a.transfers.progressTime + snapshot.Timeout; a.transfers.incoming != nil && a.now < deadline {
 		a.WakeBy(deadline)
 	} else {
@@ -91,6 +104,14 @@ func (a *actor) endOutgoingTransfer(transfer *outgoingTransfer, isInstalled bool
 	}
 }
 
+// cancelResumableTransfers precedes the loss of keys, whose rows those transfers would no longer find.
+func (a *actor) cancelResumableTransfers() {
+	for _, transfer := range a.transfers.outgoing {
+		transfer.isCancelled = transfer.IsResumable()
+	}
+	a.WakeBy(a.now)
+}
+
 func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk) {
 	ack := &wire.SnapshotAck{RegionId: a.regionID, TransferId: chunk.TransferId, Sequence: chunk.Sequence}
 	defer a.table.Peers.QueueSnapshotAck(from, ack)
@@ -106,6 +127,9 @@ func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk)
 	}
 	receiver := a.transfers.incoming
 	defer a.observeSnapshot(from, receiver.First.Region) // after an installation, which may be slow
+	if chunk.Sequence == 1 {
+		ack.Resumption = receiver.Resumption
+	}
 	isNext, isRefused := receiver.Receive(chunk)
 	if ack.IsRefused, a.transfers.progressTime = isRefused, a.now; !isNext || !chunk.IsLast {
 		return
@@ -132,14 +156,55 @@ func (a *actor) startIncomingTransfer(from *peer.Peer, first *wire.SnapshotChunk
 		return
 	}
 	a.closeIncomingTransfer()
-	if overlappingID := a.table.claimSpan(first.Region, r.State != nil); overlappingID != 0 {
+	if first.IsResumable && (r.IsLeader() || a.regionID == wire.SystemRegionID) {
+		return // a deposed leader may still serve reads from its rows
+	}
+	if !a.transfers.partial.CanResume(first) {
+		a.abandonResumableSnapshot()
+	}
+	if overlappingID := a.table.claimSpan(first.Region, a.getStoredRegion() != nil); overlappingID != 0 {
 		other := a.table.getActor(overlappingID) // it has yet to apply a split, or was removed without hearing of it
 		other.Post(other.requestAudit, true)
 		return
 	}
-	a.transfers.incoming, a.transfers.progressTime = snapshot.NewReceiver(&a.table.snapshotLimits, a.table.Engine, first, r.GetRegion()), a.now
-	if a.WakeBy(a.now + snapshot.Timeout); a.transfers.incoming == nil {
-		a.table.setSpan(a.regionID, r.GetRegion())
+	target := snapshot.Target{Engine: a.table.Engine, Replaced: r.GetRegion(), Partial: &a.transfers.partial, ReplaceRows: a.replaceRows}
+	a.transfers.incoming, a.transfers.progressTime = snapshot.NewReceiver(&a.table.snapshotLimits, target, first), a.now
+	a.WakeBy(a.now + snapshot.Timeout)
+	if a.transfers.incoming == nil {
+		a.table.setSpan(a.regionID, a.getStoredRegion())
+	} else if first.IsResumable {
+		a.writeCheckpoint() // so that a restart finds the replica, and applies no entry again
+	}
+}
+
+// getStoredRegion returns the descriptor of the keys that the replica has in the engine, or nil if it has none.
+func (a *actor) getStoredRegion() *wire.Region {
+	return cmp.Or(a.replica.GetRegion(), a.transfers.partial.GetRegion())
+}
+
+func (a *actor) replaceRows(commit func()) {
+	if state := a.replica.State; state != nil {
+		state.ForgetWrittenParts()
+	}
+	a.dataVersion.Add(1)
+	a.mailbox.RunBlocking(commit)
+	a.now = a.table.Host.Now()
+}
+
+// abandonResumableSnapshot leaves a replica that has a state with the rows of the pieces, which are ahead of its log.
+func (a *actor) abandonResumableSnapshot() {
+	if receiver := a.transfers.incoming; receiver != nil && receiver.First.IsResumable {
+		a.closeIncomingTransfer()
+	}
+	descriptor := a.transfers.partial.GetRegion()
+	if descriptor == nil {
+		return
+	}
+	a.transfers.partial.Discard()
+	if a.replica.State == nil {
+		a.deleteRegionData(descriptor)
+		a.syncEngine()
+		a.table.setSpan(a.regionID, nil)
 	}
 }
 
@@ -151,20 +216,22 @@ func (a *actor) InstallSnapshot(term, vote uint64) {
 		ReplicaId: r.ID, Term: term, Vote: vote, Commit: header.Index, TruncatedIndex: header.Index, TruncatedTerm: header.LogTerm,
 		Sequence: r.Log.State.Sequence,
 	}
-	a.dataVersion.Add(1)
 	a.disk.Flush()
-	a.mailbox.RunBlocking(func() { receiver.Install(logState) })
-	a.now = a.table.Host.Now()
+	a.replaceRows(func() { receiver.Install(logState) })
 	a.resetMaintenance()
 	r.SetState(raftlog.New(a.disk, a.regionID, logState), region.Load(a.disk, a.regionID))
 	a.table.setSpan(a.regionID, r.State.Region)
+	if receiver.Resumption != nil { // the sweep queue of the state may not describe the rows of a later sender
+		r.State.QueueSweep(r.State.Region.GetSpan())
+	}
 	a.checkpoint, a.isStatusChanged = checkpoint{}, true
 }
 
 func (a *actor) closeIncomingTransfer() {
 	if receiver := a.transfers.incoming; receiver != nil {
 		receiver.Close()
-		if a.transfers.incoming = nil; a.replica.State == nil {
+		a.transfers.incoming = nil
+		if a.getStoredRegion() == nil {
 			a.table.setSpan(a.regionID, nil)
 		}
 	}

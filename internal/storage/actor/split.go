@@ -82,8 +82,8 @@ func (l *leader) checkSplitKeys(keys [][]byte) *wire.Failure {
 		}
 		previous = key
 	}
-	// A learner would have to be copied into every part, from a snapshot that predates them.
-	if len(keys) > 0 && (l.split != nil || l.now < l.nextSplitTime || l.replica.HasOperation()) {
+	// A learner would have to be copied into every part, from a snapshot that predates them. A resumable snapshot would start again.
+	if len(keys) > 0 && (l.split != nil || l.now < l.nextSplitTime || l.replica.HasOperation() || l.findRetainedLogIndex() != 0) {
 		return wire.NewFailure(wire.Failure_CONFLICT, "region %d is already splitting or moving", l.regionID)
 	}
 	return nil
@@ -146,6 +146,7 @@ func (a *actor) finishSplit(effects *entryEffects) {
 	isCampaigning := effects.split.LeaderStoreId == a.table.Peers.GetStoreID() && a.leader != nil
 	a.dataVersion.Add(1)
 	a.closeIncomingTransfer() // it would erase the other parts
+	a.cancelResumableTransfers()
 	a.replica.UpdateMembers()
 	m.needsMeasurement, m.loadWindowTime, a.isStatusChanged = needsMeasurement, a.now, true
 	a.table.createRegions(a.disk, effects.created, func(part *actor) {

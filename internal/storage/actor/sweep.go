@@ -20,6 +20,7 @@ type sweep struct {
 func (a *actor) observeCollect(collect *format.Collect) {
 	m, descriptor := &a.maintenance, a.replica.State.Region
 	m.needsMeasurement = m.needsMeasurement && collect.Measurement.GetGeneration() != descriptor.Generation
+	a.checkpoint.keepsLog = a.checkpoint.keepsLog || a.hasRetainedLog()
 	if collect.Sweep {
 		a.dataVersion.Add(1)
 		a.WakeBy(a.now)
@@ -51,23 +52,20 @@ func (a *actor) advanceSweep() {
 }
 
 func (a *actor) startSweepStep(span kv.Span) {
-	t, state, step := a.table, a.replica.State, &sweep{isReading: true}
+	state, step := a.replica.State, &sweep{isReading: true}
 	a.maintenance.sweep = step
 	reader, floor, retainedKeys, dataVersion := a.disk.Flush(), state.Floors.GetVersion(), state.GetRetainedKeys(), a.dataVersion.Load()
-	t.Tasks.Go(func() {
-		garbage, err := mvcc.FindGarbage(reader, span, floor, sweepStepCount, retainedKeys)
-		if err != nil {
-			t.Fail(err)
-			return
+	var garbage mvcc.Garbage
+	a.startTask(func() (err error) {
+		garbage, err = mvcc.FindGarbage(reader, span, floor, sweepStepCount, retainedKeys)
+		return err
+	}, func() {
+		a.WakeBy(a.now + peer.TickInterval)
+		step.isReading = false
+		// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
+		if a.dataVersion.Load() == dataVersion {
+			a.deleteGarbage(garbage)
 		}
-		a.Post(func() {
-			a.WakeBy(a.now + peer.TickInterval)
-			step.isReading = false
-			// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
-			if a.dataVersion.Load() == dataVersion {
-				a.deleteGarbage(garbage)
-			}
-		}, true)
 	})
 }
 

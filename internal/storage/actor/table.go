@@ -60,7 +60,7 @@ type Table struct {
 // NewTable returns an empty Table. Load follows.
 func NewTable(environment *Environment) *Table {
 	t := &Table{Environment: environment, byRegionID: map[uint64]*actor{}, spans: map[uint64]kv.Span{}, timers: map[int64][]*actor{}}
-	t.snapshotLimits.ChunkBytes, t.snapshotLimits.BytesPerSecond = t.Tuning.SnapshotChunkBytes, t.Tuning.SnapshotBytesPerSecond
+	t.snapshotLimits = snapshot.Limits{ChunkBytes: t.Tuning.SnapshotChunkBytes, BytesPerSecond: t.Tuning.SnapshotBytesPerSecond, PieceBytes: t.Tuning.SnapshotPieceBytes}
 	t.lastTick = getTick(t.Host.Now())
 	t.elections.addTokens(electionBurst)
 	t.electionRefill = batch.NewMailbox(t.Pool, func([]struct{}) { t.elections.addTokens(electionsPerTick) })

@@ -99,6 +99,8 @@ type Batch interface {
 type Ingestion interface {
 	// Set adds a pair inside the spans. Keys must ascend.
 	Set(key, value []byte) error
+	// Truncate removes the keys from end on from the spans. end must be above every pair, and only Commit may follow.
+	Truncate(end []byte)
 	// Commit atomically and durably replaces the spans, after making every committed batch durable.
 	Commit() error
 	// Discard releases the staged pairs. It does nothing after Commit.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -46,7 +48,14 @@ func (c *spanCursor) advanceTo(key []byte) error {
 	return fmt.Errorf("ingested key %q is outside the spans %v", key, c.spans)
 }
 
-// pebbleIngestion writes one table per span. Each begins with a range deletion of its span, which
+func (c *spanCursor) truncate(end []byte) {
+	c.spans = slices.DeleteFunc(c.spans, func(span kv.Span) bool { return bytes.Compare(span.Start, end) >= 0 })
+	if last := len(c.spans) - 1; last >= 0 && c.spans[last].Contains(end) {
+		c.spans[last].End = bytes.Clone(end)
+	}
+}
+
+// pebbleIngestion writes one table per span. Each has a range deletion of its span, which
 // does not cover the table's own pairs, because they share its sequence number.
 type pebbleIngestion struct {
 	engine *pebbleEngine
@@ -79,7 +88,6 @@ func (i *pebbleIngestion) startTables(tableCount int) error {
 		if err := i.finishTable(); err != nil {
 			return err
 		}
-		span := i.cursor.spans[len(i.paths)]
 		path := filepath.Join(i.engine.stagingDirectory, rand.Text()+".sst")
 		file, err := i.engine.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -90,9 +98,6 @@ func (i *pebbleIngestion) startTables(tableCount int) error {
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: i.engine.options.BytesPerSync})
 		options := i.engine.options.MakeWriterOptions(0, i.engine.db.TableFormat())
 		i.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-		if err := i.writer.DeleteRange(span.Start, span.End); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -103,8 +108,11 @@ func (i *pebbleIngestion) finishTable() error {
 		return nil
 	}
 	i.writer = nil
-	return writer.Close()
+	span := i.cursor.spans[len(i.paths)-1]
+	return errors.Join(writer.DeleteRange(span.Start, span.End), writer.Close())
 }
+
+func (i *pebbleIngestion) Truncate(end []byte) { i.cursor.truncate(end) }
 
 func (i *pebbleIngestion) Commit() error {
 	defer i.Discard()

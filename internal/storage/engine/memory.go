@@ -269,11 +269,7 @@ func (m *Memory) NewIngestion(spans []kv.Span) (Ingestion, error) {
 	if err != nil {
 		return nil, err
 	}
-	ingestion := &memoryIngestion{batch: memoryBatch{engine: m}, cursor: cursor}
-	for _, span := range spans {
-		ingestion.batch.DeleteRange(span.Start, span.End)
-	}
-	return ingestion, nil
+	return &memoryIngestion{batch: memoryBatch{engine: m}, cursor: cursor}, nil
 }
 
 type memoryIngestion struct {
@@ -294,7 +290,13 @@ func (i *memoryIngestion) Commit() error {
 	if err := i.batch.engine.Sync(); err != nil {
 		return err
 	}
-	return i.batch.engine.commit(i.batch.operations, true)
+	var deletions memoryBatch
+	for _, span := range i.cursor.spans {
+		deletions.DeleteRange(span.Start, span.End)
+	}
+	return i.batch.engine.commit(append(deletions.operations, i.batch.operations...), true)
 }
+
+func (i *memoryIngestion) Truncate(end []byte) { i.cursor.truncate(end) }
 
 func (i *memoryIngestion) Discard() { i.batch.operations = nil }

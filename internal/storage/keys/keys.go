@@ -3,6 +3,7 @@
 //	d  versions of user keys (package mvcc)
 //	l  region id, index: the Raft log entries that a checkpoint had to keep
 //	m  region id, kind: the replicated state of a region, other than its rows and requests
+//	p  region id, kind: a resumable snapshot that is not installed yet
 //	q  routing key, time, hash: request records
 //	r  region id: the Raft state of a replica
 //	s  the state of the store itself
@@ -108,6 +109,14 @@ func GetStateKind(key []byte) StateKind { return StateKind(key[regionPrefixLengt
 
 // GetStateSpan returns the m keys of a region.
 func GetStateSpan(regionID uint64) kv.Span { return getPrefixSpan(getRegionPrefix('m', regionID)) }
+
+// GetPartialSnapshot returns the key of a replica's format.PartialSnapshot.
+func GetPartialSnapshot(regionID uint64) []byte { return append(getRegionPrefix('p', regionID), 'h') }
+
+// GetPartialSnapshotState returns the key of the m keys and values of that snapshot, which are kv.PackedPairs.
+func GetPartialSnapshotState(regionID uint64) []byte {
+	return append(getRegionPrefix('p', regionID), 's')
+}
 
 // GetRequestSpan returns the records whose routing keys lie in span. Routing keys are encoded like user keys.
 func GetRequestSpan(span kv.Span) kv.Span {

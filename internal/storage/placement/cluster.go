@@ -36,6 +36,7 @@ type cluster struct {
 type store struct {
 	id         uint64
 	zone       string
+	isActive   bool // by its record
 	isUsable   bool // may receive replicas and leaders now
 	isStable   bool // has been usable for Options.RecoveryDelay
 	mustVacate bool

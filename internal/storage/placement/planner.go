@@ -43,6 +43,9 @@ type Options struct {
 	// HotWritesPerSecond is the write rate from which a region is hot, until it falls below half of that.
 	// By default none is.
 	HotWritesPerSecond float64
+	// MinResumedBytes is the size from which a region keeps the learner of an interrupted operation until that learner's store is dead.
+	// By default no region does.
+	MinResumedBytes uint64
 }
 
 // View is what the leader of the system region knows about the cluster.
@@ -84,6 +87,7 @@ func New(options Options) *Planner {
 	options.RepairDelay = cmp.Or(options.RepairDelay, DefaultRepairDelay)
 	options.RecoveryDelay = cmp.Or(options.RecoveryDelay, DefaultRecoveryDelay)
 	options.HotWritesPerSecond = cmp.Or(options.HotWritesPerSecond, math.Inf(1))
+	options.MinResumedBytes = cmp.Or(options.MinResumedBytes, math.MaxUint64)
 	return &Planner{options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}}
 }
 
@@ -96,6 +100,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	p.lastPlanTime = view.Now
 
 	c.addMissingCopysets()
+	c.resumeCopies(p.options.MinResumedBytes)
 	c.repairRegions()
 	c.followSystemRegion()
 	c.spreadHotRegions()
@@ -113,6 +118,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 			p.recoveryTimes[id] = c.now + p.options.RecoveryDelay
 		}
 		s := &store{id: id, zone: input.Record.Zone, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
+		s.isActive = state == wire.StoreRecord_ACTIVE
 		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
 		s.isDead = input.Silence >= p.options.RepairDelay || state == wire.StoreRecord_REPLACED
 		s.mustVacate, s.isDiskFull = s.isDead || state == wire.StoreRecord_DECOMMISSIONING, input.IsDiskFull

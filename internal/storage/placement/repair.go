@@ -8,6 +8,28 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
+// resumeCopies continues the interrupted operations of regions of at least minBytes, whose learners have part of a snapshot.
+// Waiting for a learner's restart is quicker than starting again elsewhere.
+func (c *cluster) resumeCopies(minBytes uint64) {
+	for index := range c.regions {
+		r := &c.regions[index]
+		if !r.isIdle || r.report.ByteCount < minBytes {
+			continue
+		}
+		var learners []*store
+		for _, replica := range r.report.Region.Replicas {
+			if s := c.getStore(replica.StoreId); replica.IsLearner && s.isActive && !s.isDead && !s.isDiskFull {
+				learners = append(learners, s)
+			}
+		}
+		if slices.ContainsFunc(learners, func(s *store) bool { return !s.isUsable }) {
+			r.isIdle = false
+		} else if len(learners) > 0 {
+			c.moveReplicas(r, c.chooseRepairTarget(r, learners...))
+		}
+	}
+}
+
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,
 // removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pinned voters.
 func (c *cluster) repairRegions() {
@@ -32,10 +54,10 @@ func (c *cluster) repairRegions() {
 	}
 }
 
-// chooseRepairTarget keeps as many voters as it can. A voter that must vacate stays until a store
+// chooseRepairTarget keeps as many voters and learners as it can. A voter that must vacate stays until a store
 // can replace it, since it may still return. Dead ones are replaced first.
-func (c *cluster) chooseRepairTarget(r *region) *copyset {
-	voters := slices.DeleteFunc(slices.Clone(r.copyset.stores), func(s *store) bool { return s.mustVacate })
+func (c *cluster) chooseRepairTarget(r *region, learners ...*store) *copyset {
+	voters := slices.DeleteFunc(slices.Concat(r.copyset.stores, learners), func(s *store) bool { return s.mustVacate })
 	for len(voters) > c.replicationFactor {
 		// A voter that is down may be the only one of its zone, so it stays unless the quorum needs the others.
 		usableCount := len(slices.DeleteFunc(slices.Clone(voters), func(s *store) bool { return !s.isUsable }))

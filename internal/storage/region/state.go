@@ -38,6 +38,7 @@ type State struct {
 	MeasuredByteCount, MeasuredAtWrittenByteCount uint64
 	SweepProgress                                 *format.SweepProgress // or nil
 	sweepQueue                                    []kv.Span             // see format.SweepQueue
+	RetainedLogIndex                              uint64                // see format.RegionState
 
 	Prepares map[kv.TransactionID]*Prepared
 	outcomes outcomeTable
@@ -90,7 +91,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	}
 	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
 	s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = stored.MeasuredByteCount, stored.MeasuredAtWrittenByteCount
-	s.SweepProgress = stored.SweepProgress
+	s.SweepProgress, s.RetainedLogIndex = stored.SweepProgress, stored.RetainedLogIndex
 	s.loadSweepQueue(stored.SweepQueue)
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
 		s.upgradeLegacyState()
@@ -110,7 +111,7 @@ func (s *State) WriteCheckpoint() {
 		s.hasUnsavedRegionState = false
 		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
 			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress, SweepQueue: s.encodeSweepQueue(),
-			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount,
+			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount, RetainedLogIndex: s.RetainedLogIndex,
 		})
 	}
 	if s.System != nil {
@@ -213,6 +214,9 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 	}
 	if collect.PinnedUntilMillis != nil {
 		s.Floors.PinnedUntilMillis, s.Floors.PinnedVoters = *collect.PinnedUntilMillis, collect.PinnedVoters
+	}
+	if collect.RetainedLogIndex != nil {
+		s.RetainedLogIndex = *collect.RetainedLogIndex
 	}
 	if collect.Sweep {
 		s.QueueSweep(s.Region.GetSpan())

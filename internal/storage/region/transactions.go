@@ -172,6 +172,16 @@ func (s *State) WritePart(prepared *Prepared, part *Part, timestamp kv.Timestamp
 	}
 }
 
+// ForgetWrittenParts precedes a replacement of rows, which may lack what WritePart has written ahead of the log.
+func (s *State) ForgetWrittenParts() {
+	for _, prepared := range s.Prepares {
+		for _, part := range prepared.Parts {
+			part.isWritten = false
+		}
+	}
+	s.History = history.New(s.Applied.MaxCommitTimestamp) // it would get those commits twice
+}
+
 // ApplyRefuse ensures that a transaction which is not prepared here never will be.
 func (s *State) ApplyRefuse(id kv.TransactionID) {
 	if prepared := s.Prepares[id]; prepared != nil && !prepared.IsComplete() {

@@ -148,6 +148,12 @@ func (r *Replica) RepeatCommitIndex() bool {
 	return r.findMemberFunc(isBehind(appliedIndex)) != nil
 }
 
+// HasFollowerBelow reports whether some member has not acknowledged the log up to index to this leader.
+func (r *Replica) HasFollowerBelow(index uint64) (isFound bool) {
+	r.visitFollowers(func(_ *member, progress *tracker.Progress) { isFound = isFound || progress.Match < index })
+	return isFound
+}
+
 // IsLogNeeded reports whether a member that is down or behind may need entries up to index, and whether one that is live does.
 func (r *Replica) IsLogNeeded(index uint64) (isNeeded, isNeededNow bool) {
 	if r.IsLeader() && index > r.Log.State.TruncatedIndex {

@@ -1,4 +1,9 @@
 // Package snapshot transfers the state of a region to a replica that its log cannot catch up.
+//
+// A small region is read as of one log index, and installed in one step. A large region gets a resumable snapshot: the recipient
+// stores its state as of one index, replaces its own rows piece by piece, and installs that state last. Any leader may send the
+// remaining pieces, from its current rows, since applying the log from that index again changes none of them in the end.
+// internal/testing/model/snapshot checks the rules that this needs.
 package snapshot
 
 import (
@@ -16,6 +21,7 @@ const (
 // Limits are shared by the transfers of a node. They are safe for concurrent use.
 type Limits struct {
 	ChunkBytes, BytesPerSecond int
+	PieceBytes                 int // of a resumable snapshot
 
 	mutex                        sync.Mutex
 	outgoingCount, incomingCount int

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -18,90 +17,144 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// Sender is one outgoing transfer, with one chunk in flight. It is not safe for concurrent use.
+// Sender is one outgoing transfer. It reads the next chunk while one is in flight. It is not safe for concurrent use.
 type Sender struct {
 	Limits *Limits
-	// Open returns the state to send, and the first chunk, which has no data. A recipient refuses that while it is
-	// busy, and Raft tries again, so it must cost the accepted transfers nothing.
-	Open func() (engine.Snapshot, *wire.SnapshotChunk)
+	// Open returns an engine that has the region's checkpoint, and the first chunk, which has no data. A recipient refuses that
+	// chunk while it is busy, and Raft tries again, so it must cost the accepted transfers nothing.
+	Open func() (engine.Engine, *wire.SnapshotChunk)
 	Send func(*wire.SnapshotChunk)
+	// StartRead runs read on another task, and then onDone on the sender's task. Advance follows.
+	StartRead func(read func() error, onDone func())
 
-	source                           engine.Snapshot // nil until the transfer starts
-	spans                            []kv.Span       // not yet read
-	chunk                            *wire.SnapshotChunk
-	isAcknowledged                   bool
-	progressTime, sendTime, readTime time.Duration
+	store      engine.Engine
+	first      *wire.SnapshotChunk // nil until the transfer starts
+	isAccepted bool
+	resumption *wire.SnapshotResumption // or nil
+
+	source    *source
+	isReading bool
+	// isSourceState is set while source is the state of a resumable snapshot.
+	isSourceState bool
+
+	sent, next                           *wire.SnapshotChunk // next may be nil
+	isAcknowledged, isClosed             bool
+	progressTime, sendTime, nextSendTime time.Duration
 }
+
+// GetRetainedLogIndex returns the index of the recipient's state once it has accepted a resumable snapshot, and otherwise 0.
+func (s *Sender) GetRetainedLogIndex() uint64 {
+	switch {
+	case !s.isAccepted || !s.IsResumable():
+		return 0
+	case s.resumption != nil:
+		return s.resumption.Index
+	}
+	return s.first.Message.Index
+}
+
+// IsResumable reports whether the transfer has started, and reads the current rows. It must then end before the region splits.
+func (s *Sender) IsResumable() bool { return s.first.GetIsResumable() }
 
 // Advance sends what is due. It returns when it should be called again, or false if the transfer has timed out.
 func (s *Sender) Advance(now time.Duration) (wakeTime time.Duration, isAlive bool) {
 	switch {
-	case s.source == nil && !s.Limits.addTransfers(&s.Limits.outgoingCount, 1):
+	case s.first == nil && !s.Limits.addTransfers(&s.Limits.outgoingCount, 1):
 		return now + pollInterval, true
-	case s.source == nil:
-		var first *wire.SnapshotChunk
-		s.source, first = s.Open()
-		s.spans = keys.GetReplicatedSpans(first.Region)
-		s.startChunk(first, now)
+	case s.first == nil:
+		s.openSource()
+		s.startChunk(s.first, now)
 	case !s.isAcknowledged && now-s.progressTime > Timeout:
 		return 0, false
 	case !s.isAcknowledged && now-s.sendTime >= resendInterval:
 		s.sendTime = now
-		s.Send(s.chunk)
-	case s.isAcknowledged && now >= s.readTime:
-		chunk := s.readChunk()
-		s.readTime = s.Limits.reserveBytes(len(chunk.Pairs), now)
-		s.startChunk(chunk, now)
+		s.Send(s.sent)
+	case s.isAcknowledged && s.next != nil && now >= s.nextSendTime:
+		s.nextSendTime = s.Limits.reserveBytes(len(s.next.Pairs), now)
+		s.startNextChunk(s.next, now)
+		s.next = nil
 	case s.isAcknowledged && now-s.sendTime >= Timeout/2: // at a low rate, the recipient would abandon the transfer
-		s.startChunk(s.newEmptyChunk(), now)
+		s.startNextChunk(&wire.SnapshotChunk{}, now)
 	}
-	if s.isAcknowledged {
-		return min(s.readTime, s.sendTime+Timeout/2), true
+	if s.isAccepted && s.next == nil && !s.isReading && !s.sent.IsLast {
+		s.readNextChunk()
 	}
-	return s.sendTime + resendInterval, true
+	switch {
+	case !s.isAcknowledged:
+		return s.sendTime + resendInterval, true
+	case s.next == nil:
+		return s.sendTime + Timeout/2, true
+	}
+	return min(s.nextSendTime, s.sendTime+Timeout/2), true
 }
 
-func (s *Sender) newEmptyChunk() *wire.SnapshotChunk {
-	return &wire.SnapshotChunk{RegionId: s.chunk.RegionId, TransferId: s.chunk.TransferId, Sequence: s.chunk.Sequence + 1}
+func (s *Sender) openSource() {
+	s.store, s.first = s.Open()
+	spans := keys.GetReplicatedSpans(s.first.Region)
+	if s.IsResumable() {
+		spans, s.isSourceState = []kv.Span{keys.GetStateSpan(s.first.RegionId)}, true
+	}
+	s.source = newPinnedSource(s.store, spans)
 }
 
-func (s *Sender) readChunk() *wire.SnapshotChunk {
-	var pairs kv.PackedPairs
-	for len(s.spans) > 0 && len(pairs) < s.Limits.ChunkBytes {
-		var resumeKey []byte
-		disk.ScanReader(s.source, s.spans[0], func(key, value []byte) bool {
-			if pairs = pairs.Append(kv.Pair{Key: key, Value: value}); len(pairs) >= s.Limits.ChunkBytes {
-				resumeKey = kv.GetSuccessor(bytes.Clone(key))
-			}
-			return resumeKey == nil
-		})
-		if s.spans[0].Start = resumeKey; resumeKey == nil {
-			s.spans = s.spans[1:]
+func (s *Sender) switchToRows() {
+	s.source.release()
+	s.source, s.isSourceState = newLiveSource(s.store, listRowSpans(s.first.Region.GetSpan(), s.resumption.GetEngineKey())), false
+}
+
+func (s *Sender) readNextChunk() {
+	chunk, source := &wire.SnapshotChunk{}, s.source
+	s.isReading = true
+	source.retain()
+	s.StartRead(func() (err error) {
+		defer disk.Recover(&err)
+		defer source.release()
+		chunk.Pairs = source.readPairs(s.Limits.ChunkBytes)
+		return nil
+	}, func() {
+		s.isReading, s.next = false, chunk
+		switch {
+		case s.isClosed || len(source.spans) > 0:
+		case s.isSourceState:
+			chunk.EndsState = true
+			s.switchToRows()
+		default:
+			chunk.IsLast = true
 		}
+	})
+}
+
+func (s *Sender) startNextChunk(chunk *wire.SnapshotChunk, now time.Duration) {
+	chunk.RegionId, chunk.TransferId, chunk.Sequence = s.first.RegionId, s.first.TransferId, s.sent.Sequence+1
+	if s.sent == s.first {
+		chunk.Resumption = s.resumption
 	}
-	chunk := s.newEmptyChunk()
-	chunk.Pairs, chunk.IsLast = pairs, len(s.spans) == 0
-	return chunk
+	s.startChunk(chunk, now)
 }
 
 func (s *Sender) startChunk(chunk *wire.SnapshotChunk, now time.Duration) {
-	s.chunk, s.isAcknowledged, s.progressTime, s.sendTime = chunk, false, now, now
+	s.sent, s.isAcknowledged, s.progressTime, s.sendTime = chunk, false, now, now
 	s.Send(chunk)
 }
 
 // ReceiveAck reports whether ack ends the transfer. Advance follows otherwise.
 func (s *Sender) ReceiveAck(ack *wire.SnapshotAck) (hasEnded bool) {
-	if s.chunk == nil || s.chunk.TransferId != ack.TransferId || s.chunk.Sequence != ack.Sequence {
+	if s.sent == nil || s.sent.TransferId != ack.TransferId || s.sent.Sequence != ack.Sequence {
 		return false
 	}
-	s.isAcknowledged = true
-	return ack.IsRefused || s.chunk.IsLast
+	if !s.isAccepted && s.IsResumable() && ack.Resumption != nil {
+		s.resumption = ack.Resumption
+		s.switchToRows()
+	}
+	s.isAcknowledged, s.isAccepted = true, true
+	return ack.IsRefused || s.sent.IsLast
 }
 
 // Close releases the transfer's resources.
 func (s *Sender) Close() {
-	if s.source != nil {
-		_ = s.source.Close() // nothing was written through it
+	s.isClosed = true
+	if s.first != nil {
+		s.source.release()
 		s.Limits.addTransfers(&s.Limits.outgoingCount, -1)
 	}
 }

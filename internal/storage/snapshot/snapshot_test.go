@@ -31,7 +31,7 @@ var (
 )
 
 func newLimits(bytesPerSecond int) *Limits {
-	return &Limits{ChunkBytes: chunkBytes, BytesPerSecond: bytesPerSecond}
+	return &Limits{ChunkBytes: chunkBytes, BytesPerSecond: bytesPerSecond, PieceBytes: 3 * chunkBytes}
 }
 
 func newEngine() *engine.Memory { return engine.NewMemory(host.NewSystem(), nil) }
@@ -70,8 +70,12 @@ type testSender struct {
 
 func newSender(limits *Limits, source engine.Engine) *testSender {
 	s := &testSender{Sender: Sender{Limits: limits}}
-	s.Open = func() (engine.Snapshot, *wire.SnapshotChunk) {
-		return source.NewSnapshot(), &wire.SnapshotChunk{RegionId: regionID, TransferId: 1, Sequence: 1, Region: descriptor}
+	s.Open = func() (engine.Engine, *wire.SnapshotChunk) {
+		return source, &wire.SnapshotChunk{RegionId: regionID, TransferId: 1, Sequence: 1, Region: descriptor}
+	}
+	s.StartRead = func(read func() error, onDone func()) {
+		disk.Check(read())
+		onDone()
 	}
 	s.Send = func(chunk *wire.SnapshotChunk) { s.chunks = append(s.chunks, chunk) }
 	return s
@@ -106,7 +110,7 @@ func TestTransferReplacesExactlyTheRegionInOneDurableStep(t *testing.T) {
 			}
 			before, sender := listPairs(target, kv.KeySpace), newSender(limits, source)
 			sender.Advance(0)
-			receiver := NewReceiver(limits, target, sender.chunks[0], test.replaced)
+			receiver := NewReceiver(limits, Target{Engine: target, Replaced: test.replaced}, sender.chunks[0])
 			for now, hasEnded := time.Duration(0), false; !hasEnded; now += 100 * time.Millisecond {
 				writeRegion(source, regionID, "later", 1, "l")
 				chunk := sender.chunks[max(0, len(sender.chunks)-1-random.IntN(3))]
@@ -172,7 +176,7 @@ func TestTransfersAreLimitedInEachDirection(t *testing.T) {
 	var senders []*testSender
 	var receivers []*Receiver
 	for index := range maxTransferCount + 2 {
-		senders, receivers = append(senders, newSender(limits, store)), append(receivers, NewReceiver(limits, store, first, nil))
+		senders, receivers = append(senders, newSender(limits, store)), append(receivers, NewReceiver(limits, Target{Engine: store}, first))
 		senders[index].Advance(0)
 		require.Equal(t, index < maxTransferCount, len(senders[index].chunks) > 0)
 		require.Equal(t, index < maxTransferCount, receivers[index] != nil)
@@ -186,7 +190,7 @@ func TestTransfersAreLimitedInEachDirection(t *testing.T) {
 	receivers[0].Close()
 	waiting.Advance(2 * Timeout)
 	require.Len(t, waiting.chunks, 1)
-	require.NotNil(t, NewReceiver(limits, store, first, nil))
+	require.NotNil(t, NewReceiver(limits, Target{Engine: store}, first))
 }
 
 func TestEarlyOrMalformedChunkIsRefused(t *testing.T) {
@@ -207,7 +211,7 @@ func TestEarlyOrMalformedChunkIsRefused(t *testing.T) {
 		"last without a state":    {Sequence: 2, IsLast: true},
 	} {
 		first := &wire.SnapshotChunk{RegionId: regionID, Sequence: 1, Region: descriptor, Pairs: pack(rowKey)}
-		receiver := NewReceiver(newLimits(1), newEngine(), first, nil)
+		receiver := NewReceiver(newLimits(1), Target{Engine: newEngine()}, first)
 		isNext, _ := receiver.Receive(first)
 		require.True(t, isNext)
 		isNext, isRefused := receiver.Receive(chunk)

@@ -126,7 +126,7 @@ func (w *world) drawConfig() config {
 
 // drawSmallTuning returns limits at which a run of seconds splits, truncates, snapshots and collects.
 func (w *world) drawSmallTuning() storage.Tuning {
-	return storage.Tuning{
+	tuning := storage.Tuning{
 		MaxRegionBytes:           choose[uint64](w, 0, 2<<10),
 		MaxRegionWritesPerSecond: choose[float64](w, 0, 10),
 		CheckpointInterval:       choose(w, 100*time.Millisecond, 500*time.Millisecond),
@@ -138,6 +138,8 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		VersionRetention:         choose(w, time.Second, 2*time.Second),
 		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second},
 	}
+	tuning.SnapshotPieceBytes = tuning.SnapshotChunkBytes
+	return tuning
 }
 
 func choose[T any](w *world, choices ...T) T { return choices[w.Random.IntN(len(choices))] }
