@@ -70,10 +70,12 @@ type Tuning struct {
 	WorkerCount int
 	// MaxRegionBytes is the size above which a region splits.
 	MaxRegionBytes uint64
+	// MaxBucketBytes is the size above which a bucket, the unit of sweeps and measurements, is divided.
+	MaxBucketBytes uint64
 	// MaxRegionWritesPerSecond is the load above which a region splits, if a key divides the load or
 	// the region has enough cold rows.
 	MaxRegionWritesPerSecond float64
-	// MaxSmallReplicaCount is the number of replicas below an eighth of MaxRegionBytes at which the node
+	// MaxSmallReplicaCount is the number of replicas below an eighth of MaxBucketBytes at which the node
 	// stops splitting by load.
 	MaxSmallReplicaCount int
 	// MinLogBytes is how much Raft log even the smallest region keeps for a replica that is down.
@@ -106,6 +108,7 @@ type Tuning struct {
 func (t Tuning) WithDefaults() Tuning {
 	t.WorkerCount = cmp.Or(t.WorkerCount, max(2, runtime.GOMAXPROCS(0)))
 	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, 512<<20)
+	t.MaxBucketBytes = min(t.MaxRegionBytes, cmp.Or(t.MaxBucketBytes, 512<<20))
 	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 2500)
 	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
 	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, t.MaxRegionWritesPerSecond/4)

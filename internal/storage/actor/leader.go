@@ -38,6 +38,7 @@ type leader struct {
 	activeReads  requestSet
 	split        *pendingSplit
 	collection   collection
+	sizing       sizing
 	// hasSplitTimedOut describes the last attempt to split.
 	hasSplitTimedOut bool
 	nextSplitTime    time.Duration // see splitStepInterval
@@ -281,12 +282,15 @@ func (l *leader) takeProposedEntry() (entry proposedEntry) {
 }
 
 // postIfLeading runs call in a later batch of events, unless the term has ended by then.
-func (l *leader) postIfLeading(call func()) {
-	l.Post(func() {
+func (l *leader) postIfLeading(call func()) { l.Post(l.guardCall(call), true) }
+
+// guardCall returns a function that runs call unless the term has ended.
+func (l *leader) guardCall(call func()) func() {
+	return func() {
 		if l.leader == l {
 			call()
 		}
-	}, true)
+	}
 }
 
 // GetNewestTimestamp implements txn.Leader.

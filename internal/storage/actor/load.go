@@ -16,7 +16,7 @@ import (
 const (
 	// loadWindow is the period over which a region's write rate is measured.
 	loadWindow = 5 * time.Second
-	// A region is small below Tuning.MaxRegionBytes divided by smallRegionDivisor.
+	// A region is small below Tuning.MaxBucketBytes divided by smallRegionDivisor.
 	smallRegionDivisor = 8
 	// recordKeyCount is the number of keys at which requests are recorded.
 	recordKeyCount = 256
@@ -43,7 +43,7 @@ func (a *actor) checkLoad() {
 }
 
 func (a *actor) getSmallRegionBytes() uint64 {
-	return a.table.Tuning.MaxRegionBytes / smallRegionDivisor
+	return a.table.Tuning.MaxBucketBytes / smallRegionDivisor
 }
 
 func (a *actor) isSmall() bool { return a.replica.State.GetByteCount() < a.getSmallRegionBytes() }
@@ -61,12 +61,12 @@ func (t *Table) countSmallReplicas() (count int) {
 // existed at timestamp, unless they would be a small region. Regions never merge, so this bounds their
 // number by the data. Later rows do not count, which leaves a stream of inserts the whole gap that it fills.
 func (l *leader) splitColdRows(hotSpan kv.Span, timestamp kv.Timestamp) {
-	m, minBytes := &l.collection, l.getSmallRegionBytes()
+	m, minBytes, span := &l.sizing, l.getSmallRegionBytes(), l.state.Region.GetSpan()
 	if l.isSmall() || l.replica.HasOperation() || l.state.Applied.WrittenByteCount < m.nextColdScanByteCount {
 		return
 	}
 	var keys [][]byte
-	l.startLongScan(func(reader engine.Reader, span kv.Span) error {
+	l.startLongScan(func(reader engine.Reader) error {
 		for _, side := range []kv.ReadRange{
 			{Span: kv.Span{Start: span.Start, End: hotSpan.Start}, Reverse: true},
 			{Span: kv.Span{Start: hotSpan.End, End: span.End}},

@@ -25,7 +25,6 @@ type maintenance struct {
 	dueTime          time.Duration
 	loadWindowTime   time.Duration // when the current one began
 	historyByteCount int           // as counted in Table.historyByteCount
-	needsMeasurement bool          // its size is a share of that before a split
 	auditUntil       time.Duration // it may have been removed
 	sweep            *sweep        // or nil
 }
@@ -67,6 +66,7 @@ func (a *actor) tickMaintenance() {
 		a.trimHistory()
 		a.checkLoad()
 		if l := a.leader; l != nil {
+			isActive = l.checkSize() || isActive
 			isActive = l.collect() || isActive || l.transactions.GetTransactionCount() > 0 || !l.HasLiveQuorum()
 			l.splitRecords()
 		}

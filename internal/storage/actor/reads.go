@@ -9,7 +9,9 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/txn"
 )
 
@@ -196,9 +198,13 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 		}
 		break
 	}
-	read.isDone = true
 	slices.SortFunc(locks, func(a, b ignoredLock) int { return bytes.Compare(a.key, b.key) })
-	l.startReadJob(read.to, request, ranges, slices.CompactFunc(locks, func(a, b ignoredLock) bool { return bytes.Equal(a.key, b.key) }))
+	locks = slices.CompactFunc(locks, func(a, b ignoredLock) bool { return bytes.Equal(a.key, b.key) })
+	l.table.Metrics.ReadCount.Inc()
+	l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
+		results, err := mvcc.ReadAll(reader, timestamp, ranges, maxReadReplyBytes)
+		return &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, locks)}}, err
+	})
 }
 
 type ignoredLock struct {
@@ -206,19 +212,19 @@ type ignoredLock struct {
 	owner kv.TransactionID
 }
 
-// startReadJob reads outside the region's actor, since the rows may be on disk, or behind many deleted ones.
-func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange, locks []ignoredLock) {
+// startReadJob answers a request from outside the region's actor, since the rows may be on disk, or behind many deleted rows.
+func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) (*wire.Message, error)) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
-	t.Metrics.ReadCount.Inc()
+	read.isDone = true
 	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
-		results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes)
-		switch l.activeReads.remove(to); {
+		answer, err := readAnswer(reader)
+		switch l.activeReads.remove(read.to); {
 		case err != nil:
 			t.Fail(err)
 		case l.dataVersion.Load() != dataVersion:
-			t.Reply(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
+			t.Reply(read.to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
 		default:
-			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, locks)}})
+			t.Reply(read.to, answer)
 		}
 	}))
 }
@@ -327,7 +333,11 @@ func (l *leader) receiveReadRequests(to wire.Requester, request *wire.ReadReques
 		case isLocked:
 			blocker.Await(l.suspendRead(read))
 		default:
-			l.finishRead(read, &wire.Message{Body: &wire.Message_Requests{Requests: l.state.ReadRequests(request, maxEntryBytes)}})
+			span, floors := l.state.Region.GetSpan(), l.state.Floors
+			l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
+				page := &wire.Requests{FloorMillis: floors.GetRequestMillis(), UnrecordedMillis: floors.GetUnrecordedRequestMillis()}
+				return &wire.Message{Body: &wire.Message_Requests{Requests: page}}, region.ReadRequests(reader, span, request, maxEntryBytes, page)
+			})
 		}
 	}
 	l.startRead(read, request.GetTimestamp())

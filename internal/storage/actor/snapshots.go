@@ -32,6 +32,8 @@ type outgoingTransfer struct {
 	isCancelled     bool
 }
 
+func (t *Table) hasResumableSnapshots() bool { return t.GetClusterInfo() != nil }
+
 // StartSnapshot implements replica.Machine.
 func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 	r, t := a.replica, a.table
@@ -42,7 +44,7 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 		return a.disk.Flush(), &wire.SnapshotChunk{
 			RegionId: a.regionID, TransferId: t.Host.Uint64(), Sequence: 1, Region: r.State.Region, FirstLogIndex: r.Log.State.TruncatedIndex + 1,
 			Message:     &wire.RaftMessage{RegionId: a.regionID, From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()},
-			IsResumable: r.State.GetByteCount() > uint64(t.Tuning.SnapshotPieceBytes) && t.GetClusterInfo() != nil,
+			IsResumable: r.State.GetByteCount() > uint64(t.Tuning.SnapshotPieceBytes) && t.hasResumableSnapshots(),
 		}
 	}
 	transfer.StartRead = func(read func() error, onDone func()) {

@@ -129,6 +129,9 @@ func (l *leader) endSplit(failure *wire.Failure) {
 	if failure == nil && l.split.isPartial {
 		l.nextSplitTime = l.now + splitStepInterval
 	}
+	if failure == nil {
+		l.sizing.nextSplitTime = 0
+	}
 	l.Reply(l.split.to, wire.NewDone(0, failure))
 	l.split, l.isStatusChanged = nil, true
 	l.transactions.EndSplit()
@@ -142,15 +145,14 @@ func (l *leader) endSplit(failure *wire.Failure) {
 // finishSplit follows the checkpoint of an entry that has split the region.
 func (a *actor) finishSplit(effects *entryEffects) {
 	m, state := &a.maintenance, a.replica.State
-	needsMeasurement := m.needsMeasurement || state.GetByteCount()*uint64(len(effects.created)+1) >= a.getSmallRegionBytes()
 	isCampaigning := effects.split.LeaderStoreId == a.table.Peers.GetStoreID() && a.leader != nil
 	a.dataVersion.Add(1)
 	a.closeIncomingTransfer() // it would erase the other parts
 	a.cancelResumableTransfers()
 	a.replica.UpdateMembers()
-	m.needsMeasurement, m.loadWindowTime, a.isStatusChanged = needsMeasurement, a.now, true
+	m.loadWindowTime, a.isStatusChanged = a.now, true
 	a.table.createRegions(a.disk, effects.created, func(part *actor) {
-		if part.maintenance.needsMeasurement = needsMeasurement; isCampaigning {
+		if isCampaigning {
 			part.replica.CampaignSoon()
 		} else {
 			part.replica.PostponeCampaign()

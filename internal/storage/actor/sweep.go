@@ -1,10 +1,14 @@
 package actor
 
 import (
+	"cmp"
+
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/region"
 )
 
 // sweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
@@ -15,11 +19,11 @@ const sweepStepCount = 4096
 // while it holds Table.isSweeping.
 type sweep struct {
 	isReading bool
+	// hasDeleted says that the sweep has found garbage.
+	hasDeleted bool
 }
 
 func (a *actor) observeCollect(collect *format.Collect) {
-	m, descriptor := &a.maintenance, a.replica.State.Region
-	m.needsMeasurement = m.needsMeasurement && collect.Measurement.GetGeneration() != descriptor.Generation
 	a.checkpoint.keepsLog = a.checkpoint.keepsLog || a.hasRetainedLog()
 	if collect.Sweep {
 		a.dataVersion.Add(1)
@@ -45,42 +49,64 @@ func (a *actor) advanceSweep() {
 	case !isPending:
 		a.endSweep()
 	case m.sweep != nil || a.table.isSweeping.CompareAndSwap(false, true):
-		a.startSweepStep(span)
+		m.sweep = cmp.Or(m.sweep, &sweep{})
+		a.startSweepStep(m.sweep, span)
 	default:
 		a.WakeBy(a.now + maintenanceInterval/4)
 	}
 }
 
-func (a *actor) startSweepStep(span kv.Span) {
-	state, step := a.replica.State, &sweep{isReading: true}
-	a.maintenance.sweep = step
-	reader, floor, retainedKeys, dataVersion := a.disk.Flush(), state.Floors.GetVersion(), state.GetRetainedKeys(), a.dataVersion.Load()
-	var garbage mvcc.Garbage
+// garbage is what one step of a sweep deletes.
+type garbage struct {
+	mvcc.Garbage
+	requestSpans []kv.Span
+}
+
+func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, retainedKeys map[string]bool) (found garbage, err error) {
+	if found.Garbage, err = mvcc.FindGarbage(reader, span, floors.GetVersion(), sweepStepCount, retainedKeys); err != nil {
+		return found, err
+	}
+	if found.ResumeKey != nil {
+		span.End = found.ResumeKey
+	}
+	found.requestSpans, err = region.FindExpiredRequests(reader, span, floors.GetRequestMillis())
+	return found, err
+}
+
+func (a *actor) startSweepStep(s *sweep, span kv.Span) {
+	state := a.replica.State
+	reader, floors, retainedKeys, dataVersion := a.disk.Flush(), state.Floors, state.GetRetainedKeys(), a.dataVersion.Load()
+	var found garbage
+	s.isReading = true
 	a.startTask(func() (err error) {
-		garbage, err = mvcc.FindGarbage(reader, span, floor, sweepStepCount, retainedKeys)
+		found, err = findGarbage(reader, span, floors, retainedKeys)
 		return err
 	}, func() {
 		a.WakeBy(a.now + peer.TickInterval)
-		step.isReading = false
+		s.isReading = false
 		// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
 		if a.dataVersion.Load() == dataVersion {
-			a.deleteGarbage(garbage)
+			a.deleteGarbage(s, span, found)
 		}
 	})
 }
 
-func (a *actor) deleteGarbage(garbage mvcc.Garbage) {
-	for _, key := range garbage.EngineKeys {
+func (a *actor) deleteGarbage(s *sweep, span kv.Span, found garbage) {
+	for _, key := range found.EngineKeys {
 		a.disk.Delete(key)
 	}
-	a.table.Metrics.SweptVersionCount.Add(float64(len(garbage.EngineKeys)))
-	a.replica.State.AdvanceSweep(garbage.ResumeKey)
-	if garbage.ResumeKey != nil {
+	for _, expired := range found.requestSpans {
+		a.disk.DeleteRange(expired.Start, expired.End)
+	}
+	a.table.Metrics.SweptVersionCount.Add(float64(len(found.EngineKeys)))
+	s.hasDeleted = s.hasDeleted || len(found.EngineKeys)+len(found.requestSpans) > 0
+	a.replica.State.AdvanceSweep(found.ResumeKey)
+	if found.ResumeKey != nil {
 		return
 	}
 	a.endSweep() // other regions get their turn
-	a.replica.State.DeleteExpiredRequests()
-	if a.leader != nil {
-		a.leader.collection.needsMeasurement = true
+	if l := a.leader; l != nil && s.hasDeleted {
+		l.sizing.sweptKeys = append(l.sizing.sweptKeys, span.Start)
+		a.markActive()
 	}
 }

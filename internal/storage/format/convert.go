@@ -142,3 +142,12 @@ func NewSystemChange(request *wire.SystemRequest) *SystemChange {
 	}
 	return stored
 }
+
+// NewSpan converts a range.
+func NewSpan(span kv.Span) *Span { return &Span{Start: span.Start, End: span.End} }
+
+// ToKV reverses NewSpan.
+func (s *Span) ToKV() kv.Span { return kv.Span{Start: s.GetStart(), End: s.GetEnd()} }
+
+// GetByteCount estimates the size of the bucket.
+func (b *Bucket) GetByteCount() uint64 { return b.MeasuredByteCount + b.UnmeasuredByteCount }

@@ -64,7 +64,8 @@ func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 			}
 		}
 		for isFirst := true; isFirst || request.Cursor != nil; isFirst = false {
-			page := state.ReadRequests(request, rapid.IntRange(0, 200).Draw(t, "maxBytes"))
+			page := &wire.Requests{}
+			require.NoError(t, ReadRequests(state.disk.Flush(), state.Region.GetSpan(), request, rapid.IntRange(0, 200).Draw(t, "maxBytes"), page))
 			for _, committed := range page.Requests {
 				actual = append(actual, fmt.Sprint(string(committed.Hash), committed.TimeMillis, committed.Timestamp, string(committed.Reply)))
 			}
@@ -73,8 +74,11 @@ func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 		require.ElementsMatch(t, expected, actual)
 
 		floor := times.Draw(t, "floor")
-		state.ApplyCollect(&format.Collect{Floors: &format.Floors{RequestMillis: floor}})
-		state.DeleteExpiredRequests()
+		expired, err := FindExpiredRequests(state.disk.Flush(), state.Region.GetSpan(), floor)
+		require.NoError(t, err)
+		for _, span := range expired {
+			state.disk.DeleteRange(span.Start, span.End)
+		}
 		for hash, record := range records {
 			isExpired := state.Region.GetSpan().Contains(record.RoutingKey) && record.TimeMillis < floor
 			require.Equal(t, isExpired, state.FindRequest(record) == nil, "%q", hash)

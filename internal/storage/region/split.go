@@ -32,7 +32,7 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 	}
 	whole := s.Region.CloneVT()
 	whole.Generation++
-	byteCount := s.GetByteCount() / uint64(len(split.Keys)+1)
+	s.divideBuckets(split.Keys)
 	created := make([]*State, len(split.Keys))
 	for index, key := range split.Keys {
 		descriptor := whole.CloneVT()
@@ -41,7 +41,7 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 			descriptor.End = split.Keys[index+1]
 		}
 		part := New(descriptor, nil)
-		part.disk, part.Floors, part.MeasuredByteCount = s.disk, s.Floors, byteCount
+		part.disk, part.Floors, part.SweepProgress, part.Buckets = s.disk, s.Floors, s.SweepProgress, s.listBuckets(descriptor.GetSpan())
 		part.Applied.MaxCommitTimestamp, part.Applied.MaxRequestMillis = s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis
 		part.History, part.Load = s.History.Restrict(descriptor.GetSpan()), s.Load.restrictTo(descriptor.GetSpan())
 		part.sweepQueue = s.restrictSweepQueue(descriptor.GetSpan())
@@ -49,7 +49,7 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 	}
 	s.copyOutcomes(created, split.RetainedOutcomes)
 	whole.End = split.Keys[0]
-	s.Region, s.MeasuredByteCount, s.MeasuredAtWrittenByteCount, s.hasUnsavedRegionState = whole, byteCount, s.Applied.WrittenByteCount, true
+	s.Region, s.Buckets, s.hasUnsavedRegionState = whole, s.listBuckets(stayingSpan), true
 	s.History, s.Load = s.History.Restrict(stayingSpan), s.Load.restrictTo(stayingSpan)
 	s.sweepQueue = s.restrictSweepQueue(stayingSpan)
 	for _, prepared := range leaving {

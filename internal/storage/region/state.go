@@ -6,7 +6,6 @@
 package region
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,11 +33,11 @@ type State struct {
 	Floors  *format.Floors
 	Applied *format.AppliedState
 	System  *format.SystemState // of the system region only
-	// The size at the last measurement, and Applied.WrittenByteCount then.
-	MeasuredByteCount, MeasuredAtWrittenByteCount uint64
-	SweepProgress                                 *format.SweepProgress // or nil
-	sweepQueue                                    []kv.Span             // see format.SweepQueue
-	RetainedLogIndex                              uint64                // see format.RegionState
+	// Buckets has at least one element. Unlike the fields above, it is modified in place.
+	Buckets          []*format.Bucket
+	SweepProgress    *format.SweepProgress // or nil
+	sweepQueue       []kv.Span             // see format.SweepQueue
+	RetainedLogIndex uint64                // see format.RegionState
 
 	Prepares map[kv.TransactionID]*Prepared
 	outcomes outcomeTable
@@ -54,6 +53,7 @@ func New(descriptor *wire.Region, system *format.SystemState) *State {
 	return &State{
 		Region: descriptor, System: system, Applied: &format.AppliedState{Index: InitialIndex, FormatVersion: format.Version},
 		Prepares: map[kv.TransactionID]*Prepared{}, History: history.New(0), hasUnsavedRegionState: true,
+		Buckets: []*format.Bucket{{Start: descriptor.GetStart()}},
 	}
 }
 
@@ -90,7 +90,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 		return nil
 	}
 	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
-	s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = stored.MeasuredByteCount, stored.MeasuredAtWrittenByteCount
+	s.loadBuckets(stored)
 	s.SweepProgress, s.RetainedLogIndex = stored.SweepProgress, stored.RetainedLogIndex
 	s.loadSweepQueue(stored.SweepQueue)
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
@@ -111,7 +111,7 @@ func (s *State) WriteCheckpoint() {
 		s.hasUnsavedRegionState = false
 		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
 			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress, SweepQueue: s.encodeSweepQueue(),
-			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount, RetainedLogIndex: s.RetainedLogIndex,
+			Buckets: s.Buckets, MeasuredByteCount: s.GetByteCount(), MeasuredAtWrittenByteCount: s.Applied.WrittenByteCount, RetainedLogIndex: s.RetainedLogIndex,
 		})
 	}
 	if s.System != nil {
@@ -136,12 +136,6 @@ func (s *State) ListPrepares() []*Prepared {
 	}
 	slices.SortFunc(prepares, comparePrepares)
 	return prepares
-}
-
-// GetByteCount estimates the size of the region. It counts overwritten and deleted data until the
-// next measurement.
-func (s *State) GetByteCount() uint64 {
-	return s.MeasuredByteCount + s.Applied.WrittenByteCount - min(s.MeasuredAtWrittenByteCount, s.Applied.WrittenByteCount)
 }
 
 // GetConfState returns a region's members in Raft's form. region may be nil.
@@ -202,7 +196,6 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 			versionFloor = min(versionFloor, prepared.Timestamp-1)
 		}
 	}
-	s.SweepProgress = cmp.Or(collect.SweepProgress, s.SweepProgress)
 	s.hasUnsavedRegionState, s.Floors = true, &format.Floors{
 		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
 		Version:       max(s.Floors.GetVersion(), versionFloor),
@@ -219,9 +212,15 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 		s.RetainedLogIndex = *collect.RetainedLogIndex
 	}
 	if collect.Sweep {
-		s.QueueSweep(s.Region.GetSpan())
+		s.startSweep(collect)
 	}
-	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
-		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount
+	if collect.SweepProgress != nil {
+		s.startSweepPeriod(collect.SweepProgress)
+	}
+	if collect.BucketMeasurement != nil {
+		s.applyMeasurement(collect.BucketMeasurement)
+	}
+	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation && len(s.Buckets) == 1 {
+		s.setWholeMeasurement(measurement.ByteCount, measurement.AtWrittenByteCount)
 	}
 }

@@ -7,6 +7,28 @@ import (
 	"github.com/readset/readset/internal/storage/format"
 )
 
+// startSweep follows the rise of the floors by collect.
+func (s *State) startSweep(collect *format.Collect) {
+	for span, bucket := range s.AllBuckets() {
+		isInSpan := func(swept *format.Span) bool { return swept.ToKV().Overlaps(span) }
+		if len(collect.SweepSpans) > 0 && !slices.ContainsFunc(collect.SweepSpans, isInSpan) {
+			continue
+		}
+		s.QueueSweep(span)
+		bucket.SweptFloor = s.Floors.Version
+		if !collect.RepeatsSweep {
+			bucket.AgedByteCount = 0
+		}
+	}
+}
+
+func (s *State) startSweepPeriod(progress *format.SweepProgress) {
+	s.SweepProgress = progress
+	for _, bucket := range s.Buckets {
+		bucket.AgedByteCount, bucket.RecentByteCount = bucket.AgedByteCount+bucket.RecentByteCount, 0
+	}
+}
+
 // QueueSweep adds span to those that the replica has to sweep, unless a sweep has yet to reach all of it.
 func (s *State) QueueSweep(span kv.Span) {
 	if !slices.ContainsFunc(s.sweepQueue, func(queued kv.Span) bool { return queued.Covers(span) }) {
@@ -47,14 +69,14 @@ func (s *State) loadSweepQueue(stored *format.SweepQueue) {
 		s.QueueSweep(s.Region.GetSpan())
 	}
 	for _, span := range stored.GetSpans() {
-		s.sweepQueue = append(s.sweepQueue, kv.Span{Start: span.Start, End: span.End})
+		s.sweepQueue = append(s.sweepQueue, span.ToKV())
 	}
 }
 
 func (s *State) encodeSweepQueue() *format.SweepQueue {
 	stored := &format.SweepQueue{}
 	for _, span := range s.sweepQueue {
-		stored.Spans = append(stored.Spans, &format.Span{Start: span.Start, End: span.End})
+		stored.Spans = append(stored.Spans, format.NewSpan(span))
 	}
 	return stored
 }

@@ -34,7 +34,9 @@ func (s *State) loadLegacyTransaction(key, value []byte) {
 func (s *State) upgradeLegacyState() {
 	s.Applied.FormatVersion = format.Version
 	if s.System == nil { // stores of version 1 exist with and without MaxRequestMillis
-		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, s.FindMaxRequestMillis(keys.RequestMillisLimit))
+		maxMillis, err := FindMaxRequestMillis(s.disk.Flush(), s.Region.GetSpan(), keys.RequestMillisLimit)
+		disk.Check(err)
+		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, maxMillis)
 	}
 	s.ObserveLegacyEntry()
 	for _, prepared := range s.Prepares {

@@ -36,7 +36,8 @@ func removeConvertedPairs(pairs []kv.Pair) []kv.Pair {
 		case keys.GetStateKind(pair.Key) == keys.RegionState:
 			state := &format.RegionState{}
 			disk.Decode(pair.Key, pair.Value, state)
-			state.SweepQueue = nil
+			// Equal differences are equal estimates of the size.
+			state = &format.RegionState{Region: state.Region, Floors: state.Floors, MeasuredByteCount: state.MeasuredByteCount - state.MeasuredAtWrittenByteCount}
 			value, err := state.MarshalVT()
 			disk.Check(err)
 			kept = append(kept, kv.Pair{Key: pair.Key, Value: value})

@@ -24,7 +24,7 @@ const (
 	maxSpanGrowthBytes = 2 * kv.MaxKeyBytes
 	// writesPerSeek is how many recent writes can be validated in memory for the cost of one seek on disk.
 	writesPerSeek = 128
-	// maxIntentKeyCount is the number of written keys above which the oracle is told only their span.
+	// maxIntentKeyCount is the number of written keys above which the oracle is told only their span in each bucket.
 	maxIntentKeyCount = 64
 )
 
@@ -297,7 +297,7 @@ func (m *Manager) requestTimestamp(t *transaction) {
 	for _, part := range t.parts {
 		switch keys := part.writes; {
 		case len(keys) > maxIntentKeyCount || len(keys) > 1 && len(t.parts) > 1:
-			spans = spans.Append(kv.Span{Start: keys[0], End: kv.GetSuccessor(keys[len(keys)-1])})
+			spans = m.State.AppendCoveringSpans(spans, keys)
 		default:
 			for _, key := range keys {
 				spans = spans.Append(kv.Span{Start: key})

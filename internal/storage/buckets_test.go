@@ -1,0 +1,91 @@
+package storage_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/testing/simulation/network"
+)
+
+const bucketBytes, bucketRowCount, bucketRowBytes = 32 << 10, 400, 1000
+
+// runWithBuckets runs test on one region of about 20 buckets, which node 0 leads.
+func runWithBuckets(t *testing.T, test func(c *testCluster, rowKeys []string)) {
+	tuning := storage.Tuning{MaxBucketBytes: bucketBytes, VersionRetention: 5 * time.Second, CheckpointInterval: time.Second}
+	runCluster(t, 3, tuning, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		rowKeys := listKeys("a", bucketRowCount)
+		for _, key := range rowKeys {
+			c.writeWithoutRecord(strings.Repeat("v", bucketRowBytes), key)
+		}
+		c.sleep(time.Minute)
+		require.Equal(t, 1, c.countDataRegions())
+		test(c, rowKeys)
+	})
+}
+
+func TestGrowingRegionDividesItsBuckets(t *testing.T) {
+	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
+		state := region.Load(disk.New(c.nodes[2].engine.Memory), c.findRegion("a").Region.Id)
+		for _, bucket := range state.Buckets {
+			require.LessOrEqual(t, bucket.GetByteCount(), uint64(bucketBytes))
+			require.Greater(t, bucket.GetByteCount(), uint64(bucketBytes/3))
+		}
+		require.InEpsilon(t, bucketRowCount*bucketRowBytes, state.GetByteCount(), 0.02)
+
+		c.writeWithoutRecord("", rowKeys[:bucketRowCount/2]...)
+		c.splitAt(rowKeys[bucketRowCount*3/4+1])
+		c.sleep(time.Minute)
+		for _, key := range []string{"a", "z"} {
+			require.InEpsilon(t, bucketRowCount*bucketRowBytes/4, c.findRegion(key).ByteCount, 0.15)
+		}
+	})
+}
+
+func TestSweepAndMeasurementReadOnlyWrittenBuckets(t *testing.T) {
+	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
+		byteCount, lastKey := c.findRegion("a").ByteCount, rowKeys[bucketRowCount-1]
+		for _, node := range c.nodes {
+			node.engine.slowSpan = mvcc.GetEngineSpan(kv.Span{Start: []byte("a"), End: []byte(rowKeys[bucketRowCount*3/4])})
+			node.engine.stallEndTime = c.host.Now() + 10*time.Minute
+		}
+		for version := range 6 {
+			c.writeWithoutRecord(fmt.Sprintf("%*d", bucketRowBytes, version), lastKey)
+		}
+		c.sleep(time.Minute)
+		require.Equal(t, bucketRowCount, c.countKeys(2, 'd'))
+		require.Equal(t, byteCount, c.findRegion("a").ByteCount)
+	})
+}
+
+func TestSpanOfAnIntentStaysWithinABucket(t *testing.T) {
+	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
+		var spans []kv.Span
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			for _, grant := range message.GetTimestampsRequest().GetGrants() {
+				spans = slices.AppendSeq(spans, kv.PackedSpans(grant.WrittenSpans).All())
+			}
+		})
+		c.moveRegion(wire.SystemRegionID, 1, 0, 2)
+		writtenKeys := append(listKeys(rowKeys[0], 100), listKeys(rowKeys[bucketRowCount-1], 100)...)
+		c.writeWithoutRecord("v", writtenKeys...)
+		isNamed := func(key string) bool {
+			return slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains([]byte(key)) })
+		}
+		for _, key := range writtenKeys {
+			require.True(t, isNamed(key), key)
+		}
+		require.False(t, isNamed(rowKeys[bucketRowCount/2]))
+	})
+}
