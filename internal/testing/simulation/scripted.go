@@ -88,6 +88,7 @@ var scriptedScenarios = []scenario{
 	{"stalled-commits", nil, runStalledCommits},
 	{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove},
 	{"long-outage-with-locks", useLongOutage, runLongOutageWithLocks},
+	{"interrupted-snapshots", useSlowSnapshots, runInterruptedSnapshots},
 }
 
 func useFixedLayout(w *world) {

@@ -138,7 +138,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		VersionRetention:         choose(w, time.Second, 2*time.Second),
 		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second},
 	}
-	tuning.SnapshotPieceBytes = tuning.SnapshotChunkBytes
+	tuning.SnapshotPieceBytes, tuning.MaxBucketBytes = tuning.SnapshotChunkBytes, uint64(tuning.SnapshotChunkBytes)
 	return tuning
 }
 
