@@ -42,6 +42,7 @@ type member struct {
 	checkAddress func(storeID uint64) error // or nil
 
 	isDiskFull, hasUnreportedChange, haveRoutesChanged atomic.Bool
+	diskSpace                                          atomic.Pointer[wire.DiskSpace]
 
 	seeds          seedCheck
 	founderAddress atomic.Pointer[string] // see wire.ClusterInfo
@@ -128,7 +129,7 @@ func (m *member) tick() {
 		}
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
-			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
+			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(), DiskSpace: m.diskSpace.Load(),
 			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas, IsRecovering: m.Peers.RecoveringReplicaCount.Load() > 0,
 			Versions: m.versions.getVersions(),
 		})

@@ -260,8 +260,11 @@ func (n *Node) acceptVerifiedCopy() error {
 	return n.Engine.AcceptCopy()
 }
 
-// SetDiskFull tells placement whether the store lacks the space for more replicas.
-func (n *Node) SetDiskFull(isFull bool) { n.member.isDiskFull.Store(isFull) }
+// SetDiskSpace tells placement the size and the free space of the store's file system, and whether it must get no more replicas.
+func (n *Node) SetDiskSpace(totalBytes, availableBytes uint64, isFull bool) {
+	n.member.diskSpace.Store(&wire.DiskSpace{TotalBytes: totalBytes, AvailableBytes: availableBytes})
+	n.member.isDiskFull.Store(isFull)
+}
 
 // Drain hands the node's leaderships to other replicas, so that stopping it delays no request. It
 // returns when none is left that another replica could take, or after timeout.

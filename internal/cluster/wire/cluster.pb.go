@@ -122,7 +122,7 @@ func (x FrontierHold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FrontierHold_Reason.Descriptor instead.
 func (FrontierHold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
@@ -959,12 +959,13 @@ type StoreReport struct {
 	IsDiskFull        bool                   `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`            // too full to receive replicas
 	Id                uint64                 `protobuf:"varint,11,opt,name=id,proto3" json:"id,omitempty"`
 	// If base_id is not 0, regions has only the entries that differ from those as of that report.
-	BaseId              uint64   `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
-	RemovedRegionIds    []uint64 `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"`  // that had an entry as of base_id
-	IsDiskUnverified    bool     `protobuf:"varint,14,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`         // its peers have yet to confirm that the disk holds what it acknowledged
-	RequiredVersion     uint32   `protobuf:"varint,15,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`              // the cluster version that its disk and its connections require
-	MaxVersion          uint32   `protobuf:"varint,16,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`                             // the highest cluster version that the store and all processes connected to it allow
-	OlderProcessAddress string   `protobuf:"bytes,17,opt,name=older_process_address,json=olderProcessAddress,proto3" json:"older_process_address,omitempty"` // of the process that limits max_version; empty if the store itself does
+	BaseId              uint64     `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	RemovedRegionIds    []uint64   `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"`  // that had an entry as of base_id
+	IsDiskUnverified    bool       `protobuf:"varint,14,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`         // its peers have yet to confirm that the disk holds what it acknowledged
+	RequiredVersion     uint32     `protobuf:"varint,15,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`              // the cluster version that its disk and its connections require
+	MaxVersion          uint32     `protobuf:"varint,16,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`                             // the highest cluster version that the store and all processes connected to it allow
+	OlderProcessAddress string     `protobuf:"bytes,17,opt,name=older_process_address,json=olderProcessAddress,proto3" json:"older_process_address,omitempty"` // of the process that limits max_version; empty if the store itself does
+	DiskSpace           *DiskSpace `protobuf:"bytes,20,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`                                 // not set if unknown
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1118,6 +1119,66 @@ func (x *StoreReport) GetOlderProcessAddress() string {
 	return ""
 }
 
+func (x *StoreReport) GetDiskSpace() *DiskSpace {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return nil
+}
+
+// DiskSpace describes the file system of a store.
+type DiskSpace struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TotalBytes     uint64                 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	AvailableBytes uint64                 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DiskSpace) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
 // FrontierHold is something that has kept keys of a region from being read above bound for a while.
 type FrontierHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1131,7 +1192,7 @@ type FrontierHold struct {
 
 func (x *FrontierHold) Reset() {
 	*x = FrontierHold{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1204,7 @@ func (x *FrontierHold) String() string {
 func (*FrontierHold) ProtoMessage() {}
 
 func (x *FrontierHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1217,7 @@ func (x *FrontierHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrontierHold.ProtoReflect.Descriptor instead.
 func (*FrontierHold) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FrontierHold) GetBound() uint64 {
@@ -1197,7 +1258,7 @@ type ReportAck struct {
 
 func (x *ReportAck) Reset() {
 	*x = ReportAck{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1270,7 @@ func (x *ReportAck) String() string {
 func (*ReportAck) ProtoMessage() {}
 
 func (x *ReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1283,7 @@ func (x *ReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAck.ProtoReflect.Descriptor instead.
 func (*ReportAck) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportAck) GetReportId() uint64 {
@@ -1249,7 +1310,7 @@ type ReplicaName struct {
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1322,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1335,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaName) GetRegionId() uint64 {
@@ -1301,7 +1362,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1374,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1387,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemovalNotice) GetReplicas() []*ReplicaName {
@@ -1354,7 +1415,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1427,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1440,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -1461,7 +1522,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1534,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1547,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type Status struct {
@@ -1502,7 +1563,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1575,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1588,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Status) GetInfo() *ClusterInfo {
@@ -1576,7 +1637,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1649,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1662,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreStatus) GetRecord() *StoreRecord {
@@ -1703,7 +1764,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
 	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
-	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xa3\x05\n" +
+	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xd6\x05\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1725,7 +1786,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10required_version\x18\x0f \x01(\rR\x0frequiredVersion\x12\x1f\n" +
 	"\vmax_version\x18\x10 \x01(\rR\n" +
 	"maxVersion\x122\n" +
-	"\x15older_process_address\x18\x11 \x01(\tR\x13olderProcessAddress\"\xfc\x01\n" +
+	"\x15older_process_address\x18\x11 \x01(\tR\x13olderProcessAddress\x121\n" +
+	"\n" +
+	"disk_space\x18\x14 \x01(\v2\x12.readset.DiskSpaceR\tdiskSpace\"U\n" +
+	"\tDiskSpace\x12\x1f\n" +
+	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
+	"totalBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"\xfc\x01\n" +
 	"\fFrontierHold\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x04R\x05bound\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.readset.FrontierHold.ReasonR\x06reason\x12\x1b\n" +
@@ -1785,7 +1852,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
 	(FrontierHold_Reason)(0),   // 1: readset.FrontierHold.Reason
@@ -1799,20 +1866,21 @@ var file_cluster_proto_goTypes = []any{
 	(*Split)(nil),              // 9: readset.Split
 	(*Operation)(nil),          // 10: readset.Operation
 	(*StoreReport)(nil),        // 11: readset.StoreReport
-	(*FrontierHold)(nil),       // 12: readset.FrontierHold
-	(*ReportAck)(nil),          // 13: readset.ReportAck
-	(*ReplicaName)(nil),        // 14: readset.ReplicaName
-	(*RemovalNotice)(nil),      // 15: readset.RemovalNotice
-	(*RegionReport)(nil),       // 16: readset.RegionReport
-	(*StatusRequest)(nil),      // 17: readset.StatusRequest
-	(*Status)(nil),             // 18: readset.Status
-	(*StoreStatus)(nil),        // 19: readset.StoreStatus
-	(*Region)(nil),             // 20: readset.Region
-	(*TransactionID)(nil),      // 21: readset.TransactionID
-	(*FencedStamp)(nil),        // 22: readset.FencedStamp
+	(*DiskSpace)(nil),          // 12: readset.DiskSpace
+	(*FrontierHold)(nil),       // 13: readset.FrontierHold
+	(*ReportAck)(nil),          // 14: readset.ReportAck
+	(*ReplicaName)(nil),        // 15: readset.ReplicaName
+	(*RemovalNotice)(nil),      // 16: readset.RemovalNotice
+	(*RegionReport)(nil),       // 17: readset.RegionReport
+	(*StatusRequest)(nil),      // 18: readset.StatusRequest
+	(*Status)(nil),             // 19: readset.Status
+	(*StoreStatus)(nil),        // 20: readset.StoreStatus
+	(*Region)(nil),             // 21: readset.Region
+	(*TransactionID)(nil),      // 22: readset.TransactionID
+	(*FencedStamp)(nil),        // 23: readset.FencedStamp
 }
 var file_cluster_proto_depIdxs = []int32{
-	20, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
+	21, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
 	5,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
 	6,  // 2: readset.ClusterInfo.snapshot_protections:type_name -> readset.SnapshotProtection
 	0,  // 3: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
@@ -1820,24 +1888,25 @@ var file_cluster_proto_depIdxs = []int32{
 	5,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
 	8,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
 	6,  // 7: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
-	16, // 8: readset.StoreReport.regions:type_name -> readset.RegionReport
-	12, // 9: readset.StoreReport.holds:type_name -> readset.FrontierHold
-	14, // 10: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	1,  // 11: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
-	21, // 12: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
-	22, // 13: readset.ReportAck.newest:type_name -> readset.FencedStamp
-	14, // 14: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	20, // 15: readset.RegionReport.region:type_name -> readset.Region
-	4,  // 16: readset.Status.info:type_name -> readset.ClusterInfo
-	19, // 17: readset.Status.stores:type_name -> readset.StoreStatus
-	16, // 18: readset.Status.regions:type_name -> readset.RegionReport
-	5,  // 19: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	11, // 20: readset.StoreStatus.report:type_name -> readset.StoreReport
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 8: readset.StoreReport.regions:type_name -> readset.RegionReport
+	13, // 9: readset.StoreReport.holds:type_name -> readset.FrontierHold
+	15, // 10: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	12, // 11: readset.StoreReport.disk_space:type_name -> readset.DiskSpace
+	1,  // 12: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
+	22, // 13: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
+	23, // 14: readset.ReportAck.newest:type_name -> readset.FencedStamp
+	15, // 15: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	21, // 16: readset.RegionReport.region:type_name -> readset.Region
+	4,  // 17: readset.Status.info:type_name -> readset.ClusterInfo
+	20, // 18: readset.Status.stores:type_name -> readset.StoreStatus
+	17, // 19: readset.Status.regions:type_name -> readset.RegionReport
+	5,  // 20: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	11, // 21: readset.StoreStatus.report:type_name -> readset.StoreReport
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1859,14 +1928,14 @@ func file_cluster_proto_init() {
 		(*SystemRequest_RequireVersion)(nil),
 		(*SystemRequest_ActivateVersion)(nil),
 	}
-	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,7 +130,7 @@ func (d *Daemon) Gather() ([]*dto.MetricFamily, error) { return d.registry.Load(
 func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 	for ticks := time.Tick(diskCheckInterval); ; {
 		if usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory); err == nil {
-			running.node.SetDiskFull(isDiskFull(usage))
+			running.node.SetDiskSpace(usage.TotalBytes, usage.AvailBytes, isDiskFull(usage))
 		}
 		select {
 		case <-ticks:

@@ -812,11 +812,13 @@ type RegionState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Floors *Floors                `protobuf:"bytes,2,opt,name=floors,proto3" json:"floors,omitempty"`
-	// The size at the last collection, and AppliedState.written_byte_count then.
+	// The size at some time, and AppliedState.written_byte_count then. They count only without buckets.
 	MeasuredByteCount          uint64         `protobuf:"varint,3,opt,name=measured_byte_count,json=measuredByteCount,proto3" json:"measured_byte_count,omitempty"`
 	MeasuredAtWrittenByteCount uint64         `protobuf:"varint,4,opt,name=measured_at_written_byte_count,json=measuredAtWrittenByteCount,proto3" json:"measured_at_written_byte_count,omitempty"`
 	SweepProgress              *SweepProgress `protobuf:"bytes,5,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`
-	SweepQueue                 *SweepQueue    `protobuf:"bytes,6,opt,name=sweep_queue,json=sweepQueue,proto3" json:"sweep_queue,omitempty"` // not set by a release that kept it in memory
+	SweepQueue                 *SweepQueue    `protobuf:"bytes,6,opt,name=sweep_queue,json=sweepQueue,proto3" json:"sweep_queue,omitempty"`                      // not set by a release that kept it in memory
+	RetainedLogIndex           uint64         `protobuf:"varint,7,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"` // a resumable snapshot needs the entries above it; 0 without one
+	Buckets                    []*Bucket      `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`                                              // in key order; a release without buckets stored none
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -893,6 +895,115 @@ func (x *RegionState) GetSweepQueue() *SweepQueue {
 	return nil
 }
 
+func (x *RegionState) GetRetainedLogIndex() uint64 {
+	if x != nil {
+		return x.RetainedLogIndex
+	}
+	return 0
+}
+
+func (x *RegionState) GetBuckets() []*Bucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// Bucket is a range of a region's keys that is measured and swept by itself. Its counts are estimates of bytes, and no
+// result of a command depends on them.
+type Bucket struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Start               []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"` // it ends at the next bucket
+	MeasuredByteCount   uint64                 `protobuf:"varint,2,opt,name=measured_byte_count,json=measuredByteCount,proto3" json:"measured_byte_count,omitempty"`
+	UnmeasuredByteCount uint64                 `protobuf:"varint,3,opt,name=unmeasured_byte_count,json=unmeasuredByteCount,proto3" json:"unmeasured_byte_count,omitempty"` // written since that measurement
+	DividedByteCount    uint64                 `protobuf:"varint,4,opt,name=divided_byte_count,json=dividedByteCount,proto3" json:"divided_byte_count,omitempty"`          // of the bucket of which measured_byte_count is only a share, or 0
+	// Of the writes that no sweep has covered: those in the current period of SweepProgress, and those before it.
+	RecentByteCount uint64 `protobuf:"varint,5,opt,name=recent_byte_count,json=recentByteCount,proto3" json:"recent_byte_count,omitempty"`
+	AgedByteCount   uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
+	SweptFloor      uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"` // Floors.version at its last sweep
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Bucket) Reset() {
+	*x = Bucket{}
+	mi := &file_format_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bucket) ProtoMessage() {}
+
+func (x *Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
+func (*Bucket) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Bucket) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Bucket) GetMeasuredByteCount() uint64 {
+	if x != nil {
+		return x.MeasuredByteCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetUnmeasuredByteCount() uint64 {
+	if x != nil {
+		return x.UnmeasuredByteCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetDividedByteCount() uint64 {
+	if x != nil {
+		return x.DividedByteCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetRecentByteCount() uint64 {
+	if x != nil {
+		return x.RecentByteCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetAgedByteCount() uint64 {
+	if x != nil {
+		return x.AgedByteCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetSweptFloor() uint64 {
+	if x != nil {
+		return x.SweptFloor
+	}
+	return 0
+}
+
 // SweepQueue holds the spans that a replica has yet to sweep, in order. It describes the replica's own rows, so it differs
 // among replicas, and a snapshot carries it along with those rows.
 type SweepQueue struct {
@@ -904,7 +1015,7 @@ type SweepQueue struct {
 
 func (x *SweepQueue) Reset() {
 	*x = SweepQueue{}
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1027,7 @@ func (x *SweepQueue) String() string {
 func (*SweepQueue) ProtoMessage() {}
 
 func (x *SweepQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,12 +1040,81 @@ func (x *SweepQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepQueue.ProtoReflect.Descriptor instead.
 func (*SweepQueue) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{12}
+	return file_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SweepQueue) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+// PartialSnapshot describes a resumable snapshot of which a replica has the state and some rows.
+type PartialSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	LogTerm       uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	ResumeKey     []byte                 `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // the engine key below which the rows and request records are replaced
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialSnapshot) Reset() {
+	*x = PartialSnapshot{}
+	mi := &file_format_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialSnapshot) ProtoMessage() {}
+
+func (x *PartialSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialSnapshot.ProtoReflect.Descriptor instead.
+func (*PartialSnapshot) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PartialSnapshot) GetRegion() *Region {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
+func (x *PartialSnapshot) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PartialSnapshot) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *PartialSnapshot) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
 	}
 	return nil
 }
@@ -949,7 +1129,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1141,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1154,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{13}
+	return file_format_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Span) GetStart() []byte {
@@ -991,7 +1171,8 @@ func (x *Span) GetEnd() []byte {
 	return nil
 }
 
-// SweepProgress tells each leader when the next sweep is due. Its counts are values of AppliedState.written_byte_count.
+// SweepProgress tells each leader when the next sweep is due. Its counts are values of AppliedState.written_byte_count,
+// which only a release without buckets has set.
 type SweepProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TimeMillis     uint64                 `protobuf:"varint,1,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`               // the time of day at which the current period began
@@ -1003,7 +1184,7 @@ type SweepProgress struct {
 
 func (x *SweepProgress) Reset() {
 	*x = SweepProgress{}
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1196,7 @@ func (x *SweepProgress) String() string {
 func (*SweepProgress) ProtoMessage() {}
 
 func (x *SweepProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1209,7 @@ func (x *SweepProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepProgress.ProtoReflect.Descriptor instead.
 func (*SweepProgress) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{14}
+	return file_format_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SweepProgress) GetTimeMillis() uint64 {
@@ -1067,7 +1248,7 @@ type Floors struct {
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1260,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1273,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{15}
+	return file_format_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Floors) GetTransaction() uint64 {
@@ -1148,7 +1329,7 @@ type PinnedVoters struct {
 
 func (x *PinnedVoters) Reset() {
 	*x = PinnedVoters{}
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1341,7 @@ func (x *PinnedVoters) String() string {
 func (*PinnedVoters) ProtoMessage() {}
 
 func (x *PinnedVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1354,7 @@ func (x *PinnedVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedVoters.ProtoReflect.Descriptor instead.
 func (*PinnedVoters) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{16}
+	return file_format_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinnedVoters) GetStoreIds() []uint64 {
@@ -1208,7 +1389,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1401,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1414,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{17}
+	return file_format_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -1310,7 +1491,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1503,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1516,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{18}
+	return file_format_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -1464,7 +1645,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1657,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1670,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{19}
+	return file_format_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransactionID) GetSnapshotTimestamp() uint64 {
@@ -1516,7 +1697,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1709,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1722,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{20}
+	return file_format_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Priority) GetTimestamp() uint64 {
@@ -1578,7 +1759,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1771,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1784,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{21}
+	return file_format_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Prepare) GetId() *TransactionID {
@@ -1687,7 +1868,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1880,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1893,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{22}
+	return file_format_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Participant) GetRegionId() uint64 {
@@ -1750,7 +1931,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1943,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1956,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{23}
+	return file_format_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestRecord) GetRoutingKey() []byte {
@@ -1832,7 +2013,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2025,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2038,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{24}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resolve) GetId() *TransactionID {
@@ -1896,7 +2077,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2089,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2102,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcomes) GetSnapshotTimestamps() []uint64 {
@@ -1976,7 +2157,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2169,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2182,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredRequest) GetCommitTimestamp() uint64 {
@@ -2031,7 +2212,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2224,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2237,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -2107,7 +2288,7 @@ type RetainedOutcomes struct {
 
 func (x *RetainedOutcomes) Reset() {
 	*x = RetainedOutcomes{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2300,7 @@ func (x *RetainedOutcomes) String() string {
 func (*RetainedOutcomes) ProtoMessage() {}
 
 func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2313,7 @@ func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutcomes.ProtoReflect.Descriptor instead.
 func (*RetainedOutcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetainedOutcomes) GetTransactionFloor() uint64 {
@@ -2160,19 +2341,23 @@ func (x *RetainedOutcomes) GetSnapshotSeconds() []uint64 {
 type Collect struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Floors            *Floors                `protobuf:"bytes,1,opt,name=floors,proto3" json:"floors,omitempty"`
-	Measurement       *Measurement           `protobuf:"bytes,3,opt,name=measurement,proto3" json:"measurement,omitempty"`
+	Measurement       *Measurement           `protobuf:"bytes,3,opt,name=measurement,proto3" json:"measurement,omitempty"`                                               // from a release without buckets
 	Sweep             bool                   `protobuf:"varint,4,opt,name=sweep,proto3" json:"sweep,omitempty"`                                                          // every replica now deletes the versions and request records below the floors
 	PinnedUntilMillis *uint64                `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3,oneof" json:"pinned_until_millis,omitempty"` // replaces that of the floors
 	SweepProgress     *SweepProgress         `protobuf:"bytes,6,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`                      // replaces that of the region
 	PassesPrepares    bool                   `protobuf:"varint,7,opt,name=passes_prepares,json=passesPrepares,proto3" json:"passes_prepares,omitempty"`                  // otherwise the floor of versions stays below every prepare
 	PinnedVoters      *PinnedVoters          `protobuf:"bytes,9,opt,name=pinned_voters,json=pinnedVoters,proto3" json:"pinned_voters,omitempty"`                         // with pinned_until_millis
+	RetainedLogIndex  *uint64                `protobuf:"varint,10,opt,name=retained_log_index,json=retainedLogIndex,proto3,oneof" json:"retained_log_index,omitempty"`   // replaces the field of RegionState
+	SweepSpans        []*Span                `protobuf:"bytes,11,rep,name=sweep_spans,json=sweepSpans,proto3" json:"sweep_spans,omitempty"`                              // with sweep; none stands for the whole region
+	RepeatsSweep      bool                   `protobuf:"varint,12,opt,name=repeats_sweep,json=repeatsSweep,proto3" json:"repeats_sweep,omitempty"`                       // with sweep: a backup or an export keeps garbage in those spans, so they stay due
+	BucketMeasurement *BucketMeasurement     `protobuf:"bytes,13,opt,name=bucket_measurement,json=bucketMeasurement,proto3" json:"bucket_measurement,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2369,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2382,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -2249,6 +2434,103 @@ func (x *Collect) GetPinnedVoters() *PinnedVoters {
 	return nil
 }
 
+func (x *Collect) GetRetainedLogIndex() uint64 {
+	if x != nil && x.RetainedLogIndex != nil {
+		return *x.RetainedLogIndex
+	}
+	return 0
+}
+
+func (x *Collect) GetSweepSpans() []*Span {
+	if x != nil {
+		return x.SweepSpans
+	}
+	return nil
+}
+
+func (x *Collect) GetRepeatsSweep() bool {
+	if x != nil {
+		return x.RepeatsSweep
+	}
+	return false
+}
+
+func (x *Collect) GetBucketMeasurement() *BucketMeasurement {
+	if x != nil {
+		return x.BucketMeasurement
+	}
+	return nil
+}
+
+// BucketMeasurement has no effect unless span is that of a bucket.
+type BucketMeasurement struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Span                *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	ByteCount           uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	UnmeasuredByteCount uint64                 `protobuf:"varint,3,opt,name=unmeasured_byte_count,json=unmeasuredByteCount,proto3" json:"unmeasured_byte_count,omitempty"` // of the bucket, when the scan began
+	DividingKey         []byte                 `protobuf:"bytes,4,opt,name=dividing_key,json=dividingKey,proto3" json:"dividing_key,omitempty"`                            // if set, a new bucket starts there
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *BucketMeasurement) Reset() {
+	*x = BucketMeasurement{}
+	mi := &file_format_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketMeasurement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketMeasurement) ProtoMessage() {}
+
+func (x *BucketMeasurement) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketMeasurement.ProtoReflect.Descriptor instead.
+func (*BucketMeasurement) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *BucketMeasurement) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *BucketMeasurement) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *BucketMeasurement) GetUnmeasuredByteCount() uint64 {
+	if x != nil {
+		return x.UnmeasuredByteCount
+	}
+	return 0
+}
+
+func (x *BucketMeasurement) GetDividingKey() []byte {
+	if x != nil {
+		return x.DividingKey
+	}
+	return nil
+}
+
 type Measurement struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Generation         uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -2260,7 +2542,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2554,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2567,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -2332,7 +2614,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2626,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2639,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -2538,7 +2820,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2832,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2845,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -2594,7 +2876,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2888,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2901,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2668,7 +2950,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2962,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2975,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -2738,7 +3020,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +3032,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +3045,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -2871,7 +3153,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3165,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3178,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -2993,7 +3275,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3287,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3300,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{37}
+	return file_format_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -3050,7 +3332,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3344,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3357,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{38}
+	return file_format_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -3137,7 +3419,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3431,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3444,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{39}
+	return file_format_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -3188,7 +3470,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3482,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3495,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{40}
+	return file_format_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -3234,7 +3516,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3528,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3541,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{41}
+	return file_format_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -3355,7 +3637,7 @@ const file_format_proto_rawDesc = "" +
 	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\x12,\n" +
 	"\x12max_request_millis\x18\x04 \x01(\x04R\x10maxRequestMillis\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x129\n" +
-	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xe4\x02\n" +
+	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xc4\x03\n" +
 	"\vRegionState\x12.\n" +
 	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12.\n" +
 	"\x06floors\x18\x02 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12.\n" +
@@ -3363,10 +3645,27 @@ const file_format_proto_rawDesc = "" +
 	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\x12D\n" +
 	"\x0esweep_progress\x18\x05 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12;\n" +
 	"\vsweep_queue\x18\x06 \x01(\v2\x1a.readset.format.SweepQueueR\n" +
-	"sweepQueue\"8\n" +
+	"sweepQueue\x12,\n" +
+	"\x12retained_log_index\x18\a \x01(\x04R\x10retainedLogIndex\x120\n" +
+	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\xa5\x02\n" +
+	"\x06Bucket\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12.\n" +
+	"\x13measured_byte_count\x18\x02 \x01(\x04R\x11measuredByteCount\x122\n" +
+	"\x15unmeasured_byte_count\x18\x03 \x01(\x04R\x13unmeasuredByteCount\x12,\n" +
+	"\x12divided_byte_count\x18\x04 \x01(\x04R\x10dividedByteCount\x12*\n" +
+	"\x11recent_byte_count\x18\x05 \x01(\x04R\x0frecentByteCount\x12&\n" +
+	"\x0faged_byte_count\x18\x06 \x01(\x04R\ragedByteCount\x12\x1f\n" +
+	"\vswept_floor\x18\a \x01(\x04R\n" +
+	"sweptFloor\"8\n" +
 	"\n" +
 	"SweepQueue\x12*\n" +
-	"\x05spans\x18\x01 \x03(\v2\x14.readset.format.SpanR\x05spans\".\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.readset.format.SpanR\x05spans\"\x91\x01\n" +
+	"\x0fPartialSnapshot\x12.\n" +
+	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
+	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\x82\x01\n" +
@@ -3462,7 +3761,7 @@ const file_format_proto_rawDesc = "" +
 	"\x10RetainedOutcomes\x12+\n" +
 	"\x11transaction_floor\x18\x01 \x01(\x04R\x10transactionFloor\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12)\n" +
-	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\x99\x03\n" +
+	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\x91\x05\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
@@ -3470,8 +3769,21 @@ const file_format_proto_rawDesc = "" +
 	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01\x12D\n" +
 	"\x0esweep_progress\x18\x06 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12'\n" +
 	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPrepares\x12A\n" +
-	"\rpinned_voters\x18\t \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVotersB\x16\n" +
-	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\x7f\n" +
+	"\rpinned_voters\x18\t \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVoters\x121\n" +
+	"\x12retained_log_index\x18\n" +
+	" \x01(\x04H\x01R\x10retainedLogIndex\x88\x01\x01\x125\n" +
+	"\vsweep_spans\x18\v \x03(\v2\x14.readset.format.SpanR\n" +
+	"sweepSpans\x12#\n" +
+	"\rrepeats_sweep\x18\f \x01(\bR\frepeatsSweep\x12P\n" +
+	"\x12bucket_measurement\x18\r \x01(\v2!.readset.format.BucketMeasurementR\x11bucketMeasurementB\x16\n" +
+	"\x14_pinned_until_millisB\x15\n" +
+	"\x13_retained_log_indexJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\xb3\x01\n" +
+	"\x11BucketMeasurement\x12(\n" +
+	"\x04span\x18\x01 \x01(\v2\x14.readset.format.SpanR\x04span\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x122\n" +
+	"\x15unmeasured_byte_count\x18\x03 \x01(\x04R\x13unmeasuredByteCount\x12!\n" +
+	"\fdividing_key\x18\x04 \x01(\fR\vdividingKey\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3575,7 +3887,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -3589,36 +3901,39 @@ var file_format_proto_goTypes = []any{
 	(*Replica)(nil),                   // 9: readset.format.Replica
 	(*AppliedState)(nil),              // 10: readset.format.AppliedState
 	(*RegionState)(nil),               // 11: readset.format.RegionState
-	(*SweepQueue)(nil),                // 12: readset.format.SweepQueue
-	(*Span)(nil),                      // 13: readset.format.Span
-	(*SweepProgress)(nil),             // 14: readset.format.SweepProgress
-	(*Floors)(nil),                    // 15: readset.format.Floors
-	(*PinnedVoters)(nil),              // 16: readset.format.PinnedVoters
-	(*Proposal)(nil),                  // 17: readset.format.Proposal
-	(*Command)(nil),                   // 18: readset.format.Command
-	(*TransactionID)(nil),             // 19: readset.format.TransactionID
-	(*Priority)(nil),                  // 20: readset.format.Priority
-	(*Prepare)(nil),                   // 21: readset.format.Prepare
-	(*Participant)(nil),               // 22: readset.format.Participant
-	(*RequestRecord)(nil),             // 23: readset.format.RequestRecord
-	(*Resolve)(nil),                   // 24: readset.format.Resolve
-	(*Outcomes)(nil),                  // 25: readset.format.Outcomes
-	(*StoredRequest)(nil),             // 26: readset.format.StoredRequest
-	(*Split)(nil),                     // 27: readset.format.Split
-	(*RetainedOutcomes)(nil),          // 28: readset.format.RetainedOutcomes
-	(*Collect)(nil),                   // 29: readset.format.Collect
-	(*Measurement)(nil),               // 30: readset.format.Measurement
-	(*SystemChange)(nil),              // 31: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 32: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 33: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 34: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 35: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 36: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 37: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 38: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 39: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 40: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 41: readset.format.LegacyOutcome
+	(*Bucket)(nil),                    // 12: readset.format.Bucket
+	(*SweepQueue)(nil),                // 13: readset.format.SweepQueue
+	(*PartialSnapshot)(nil),           // 14: readset.format.PartialSnapshot
+	(*Span)(nil),                      // 15: readset.format.Span
+	(*SweepProgress)(nil),             // 16: readset.format.SweepProgress
+	(*Floors)(nil),                    // 17: readset.format.Floors
+	(*PinnedVoters)(nil),              // 18: readset.format.PinnedVoters
+	(*Proposal)(nil),                  // 19: readset.format.Proposal
+	(*Command)(nil),                   // 20: readset.format.Command
+	(*TransactionID)(nil),             // 21: readset.format.TransactionID
+	(*Priority)(nil),                  // 22: readset.format.Priority
+	(*Prepare)(nil),                   // 23: readset.format.Prepare
+	(*Participant)(nil),               // 24: readset.format.Participant
+	(*RequestRecord)(nil),             // 25: readset.format.RequestRecord
+	(*Resolve)(nil),                   // 26: readset.format.Resolve
+	(*Outcomes)(nil),                  // 27: readset.format.Outcomes
+	(*StoredRequest)(nil),             // 28: readset.format.StoredRequest
+	(*Split)(nil),                     // 29: readset.format.Split
+	(*RetainedOutcomes)(nil),          // 30: readset.format.RetainedOutcomes
+	(*Collect)(nil),                   // 31: readset.format.Collect
+	(*BucketMeasurement)(nil),         // 32: readset.format.BucketMeasurement
+	(*Measurement)(nil),               // 33: readset.format.Measurement
+	(*SystemChange)(nil),              // 34: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 35: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 36: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 37: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 38: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 39: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 40: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 41: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 42: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 43: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 44: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -3630,59 +3945,64 @@ var file_format_proto_depIdxs = []int32{
 	6,  // 6: readset.format.LogRecord.entries:type_name -> readset.format.LogEntry
 	9,  // 7: readset.format.Region.replicas:type_name -> readset.format.Replica
 	8,  // 8: readset.format.RegionState.region:type_name -> readset.format.Region
-	15, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
-	14, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
-	12, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
-	13, // 12: readset.format.SweepQueue.spans:type_name -> readset.format.Span
-	16, // 13: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
-	18, // 14: readset.format.Proposal.commands:type_name -> readset.format.Command
-	37, // 15: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
-	24, // 16: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	40, // 17: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
-	27, // 18: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	29, // 19: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	31, // 20: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
-	21, // 21: readset.format.Command.prepare:type_name -> readset.format.Prepare
-	24, // 22: readset.format.Command.resolve:type_name -> readset.format.Resolve
-	19, // 23: readset.format.Command.refuse:type_name -> readset.format.TransactionID
-	27, // 24: readset.format.Command.split:type_name -> readset.format.Split
-	29, // 25: readset.format.Command.collect:type_name -> readset.format.Collect
-	31, // 26: readset.format.Command.system:type_name -> readset.format.SystemChange
-	27, // 27: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
-	19, // 28: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	20, // 29: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	23, // 30: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	22, // 31: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	19, // 32: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	28, // 33: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
-	15, // 34: readset.format.Collect.floors:type_name -> readset.format.Floors
-	30, // 35: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	14, // 36: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	16, // 37: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
-	33, // 38: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	33, // 39: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	32, // 40: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	34, // 41: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	33, // 42: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	34, // 43: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 44: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	33, // 45: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	34, // 46: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	38, // 47: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	19, // 48: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	20, // 49: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	39, // 50: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	39, // 51: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	23, // 52: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	22, // 53: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	19, // 54: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	19, // 55: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	22, // 56: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	17, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
+	16, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
+	13, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
+	12, // 12: readset.format.RegionState.buckets:type_name -> readset.format.Bucket
+	15, // 13: readset.format.SweepQueue.spans:type_name -> readset.format.Span
+	8,  // 14: readset.format.PartialSnapshot.region:type_name -> readset.format.Region
+	18, // 15: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
+	20, // 16: readset.format.Proposal.commands:type_name -> readset.format.Command
+	40, // 17: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	26, // 18: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
+	43, // 19: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	29, // 20: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
+	31, // 21: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	34, // 22: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	23, // 23: readset.format.Command.prepare:type_name -> readset.format.Prepare
+	26, // 24: readset.format.Command.resolve:type_name -> readset.format.Resolve
+	21, // 25: readset.format.Command.refuse:type_name -> readset.format.TransactionID
+	29, // 26: readset.format.Command.split:type_name -> readset.format.Split
+	31, // 27: readset.format.Command.collect:type_name -> readset.format.Collect
+	34, // 28: readset.format.Command.system:type_name -> readset.format.SystemChange
+	29, // 29: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
+	21, // 30: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	22, // 31: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	25, // 32: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	24, // 33: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	21, // 34: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	30, // 35: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
+	17, // 36: readset.format.Collect.floors:type_name -> readset.format.Floors
+	33, // 37: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	16, // 38: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	18, // 39: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
+	15, // 40: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
+	32, // 41: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
+	15, // 42: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
+	36, // 43: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	36, // 44: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	35, // 45: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	37, // 46: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	36, // 47: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	37, // 48: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 49: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	36, // 50: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	37, // 51: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	41, // 52: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	21, // 53: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	22, // 54: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	42, // 55: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	42, // 56: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	25, // 57: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	24, // 58: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	21, // 59: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	21, // 60: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	24, // 61: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -3690,7 +4010,7 @@ func file_format_proto_init() {
 	if File_format_proto != nil {
 		return
 	}
-	file_format_proto_msgTypes[18].OneofWrappers = []any{
+	file_format_proto_msgTypes[20].OneofWrappers = []any{
 		(*Command_Prepare)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Refuse)(nil),
@@ -3699,8 +4019,8 @@ func file_format_proto_init() {
 		(*Command_System)(nil),
 		(*Command_SplitWithPrepares)(nil),
 	}
-	file_format_proto_msgTypes[29].OneofWrappers = []any{}
-	file_format_proto_msgTypes[31].OneofWrappers = []any{
+	file_format_proto_msgTypes[31].OneofWrappers = []any{}
+	file_format_proto_msgTypes[34].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -3712,14 +4032,14 @@ func file_format_proto_init() {
 		(*SystemChange_RequireVersion)(nil),
 		(*SystemChange_ActivateVersion)(nil),
 	}
-	file_format_proto_msgTypes[33].OneofWrappers = []any{}
+	file_format_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,20 +50,23 @@ func getGain(source, target *copyset) float64 {
 	return difference / float64(copyCount)
 }
 
-// balanceReplicas moves regions between copysets of stable stores, to even out load
+func (r *region) canMoveForBalance() bool {
+	return r.isBalanceable() && !r.history.isHot && !r.isFollowing && r.copyset.isWellFormed && r.copyset.isStable
+}
+
+// balanceReplicas moves the selected regions, which must weigh at least 1, between copysets of stable stores, to even out load
 // and to empty redundant copysets.
-func (c *cluster) balanceReplicas() {
-	c.markRedundantCopysets()
+func (c *cluster) balanceReplicas(isSelected func(*region) bool) {
 	margin := c.getMargin(c.totalWeight * float64(c.replicationFactor))
 	newCopysetMargin := margin * newCopysetFactor / float64(c.replicationFactor)
 	for index := range c.regions {
 		r := &c.regions[index]
 		source := r.copyset
-		if !r.isBalanceable() || r.history.isHot || r.isFollowing || !source.isWellFormed || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
+		if !isSelected(r) || !r.canMoveForBalance() || source.isSettled || r.leader.sendCost >= maxCopyCost {
 			continue
 		}
 		requiredGain := margin
-		if source.isRedundant {
+		if source.isRedundant && !r.isLarge() { // evenOutBytes could undo the move of a large region
 			requiredGain = -margin
 		}
 		target, gain := c.findBestCopyset(r)
@@ -71,14 +74,14 @@ func (c *cluster) balanceReplicas() {
 			c.moveReplicas(r, target)
 			continue
 		}
-		voters := c.extendVoters(nil, func(s *store) bool { return s.isStable }, compareReplicaLoads)
+		voters := c.extendVoters(nil, func(s *store) bool { return s.isStable && s.hasSpace(r, minSpareDiskShare) }, compareReplicaLoads)
 		target = c.describeCopyset(voters)
-		if target.isWellFormed && r.canCopy(target) && getGain(source, target)-r.weight > newCopysetMargin {
+		if target.isWellFormed && r.canBalance(target) && getGain(source, target)-r.weight > newCopysetMargin {
 			c.moveReplicas(r, c.getCopyset(voters))
 			continue
 		}
-		// Every region weighs at least 1, so only a lighter one could still gain.
-		source.isSettled = gain-1 <= requiredGain
+		// Every region weighs at least 1, so only a lighter one could still gain. Large regions also differ in where they fit.
+		source.isSettled = gain-1 <= requiredGain && !r.isLarge()
 	}
 }
 
@@ -89,7 +92,7 @@ func (c *cluster) findBestCopyset(r *region) (best *copyset, bestGain float64) {
 		if !set.isWellFormed || !set.isStable {
 			continue
 		}
-		if gain := getGain(r.copyset, set); gain > bestGain && !set.isRedundant && r.canCopy(set) {
+		if gain := getGain(r.copyset, set); gain > bestGain && !set.isRedundant && r.canBalance(set) {
 			best, bestGain = set, gain
 		}
 	}

@@ -43,6 +43,9 @@ type store struct {
 	isDead     bool // must vacate, and has lost its replicas or does not answer
 	isDiskFull bool // may lead, but receives no replicas
 
+	// Of its disk, or 0 if unknown. availableBytes is projected.
+	totalBytes, availableBytes float64
+
 	replicaLoad, leaderLoad float64
 	hotRates                hotRates
 	sendCost, receiveCost   float64 // of the copies in progress
@@ -50,7 +53,7 @@ type store struct {
 	copysetCount            int     // of the well-formed copysets that contain it
 }
 
-func (s *store) canReceive() bool { return s.isUsable && !s.isDiskFull }
+func (s *store) canReceive(r *region) bool { return s.isUsable && !s.isDiskFull && s.hasSpace(r, 0) }
 
 func compareStoreIDs(a, b *store) int     { return cmp.Compare(a.id, b.id) }
 func compareReplicaLoads(a, b *store) int { return cmp.Compare(a.replicaLoad, b.replicaLoad) }
@@ -58,9 +61,10 @@ func compareReplicaLoads(a, b *store) int { return cmp.Compare(a.replicaLoad, b.
 type region struct {
 	report  *wire.RegionReport
 	history *regionHistory
-	weight  float64
-	copyset *copyset // projected
-	leader  *store   // projected; nil if there is none
+	// weight is what the region adds to the loads of its stores in the current step, and loadWeight the value that ignores its size.
+	weight, loadWeight float64
+	copyset            *copyset // projected
+	leader             *store   // projected; nil if there is none
 	// isIdle means that the region has a leader and no operation, so it may be given one.
 	isIdle bool
 	// isFollowing means that its replicas belong with those of the system region.
@@ -133,6 +137,11 @@ func (c *cluster) chargeOperation(r *region, voters []*store, leaderID uint64) {
 			c.chargeCopy(r, s)
 		}
 	}
+	for _, replica := range r.report.Region.Replicas {
+		if s := c.getStore(replica.StoreId); !slices.Contains(voters, s) {
+			s.availableBytes += float64(r.report.ByteCount)
+		}
+	}
 	if leaderID != r.report.LeaderStoreId {
 		c.getStore(r.report.LeaderStoreId).transferCount++
 	}
@@ -141,12 +150,13 @@ func (c *cluster) chargeOperation(r *region, voters []*store, leaderID uint64) {
 func (c *cluster) chargeCopy(r *region, destination *store) {
 	c.getStore(r.report.LeaderStoreId).sendCost += r.getCopyCost()
 	destination.receiveCost += r.getCopyCost()
+	destination.availableBytes -= float64(r.report.ByteCount)
 }
 
 // canCopy reports whether the idle region r may start copies to the members of target that lack it.
 func (r *region) canCopy(target *copyset) bool {
 	return !slices.ContainsFunc(target.stores, func(s *store) bool {
-		return !r.hasVoter(s) && (s.isDiskFull || s.receiveCost >= maxCopyCost || r.leader.sendCost >= maxCopyCost)
+		return !r.hasVoter(s) && (s.isDiskFull || !s.hasSpace(r, 0) || s.receiveCost >= maxCopyCost || r.leader.sendCost >= maxCopyCost)
 	})
 }
 

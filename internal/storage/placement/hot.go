@@ -101,7 +101,7 @@ func (c *cluster) findHotTarget(r *region) *copyset {
 				continue
 			}
 			voters[index] = s
-			if set := c.describeCopyset(voters); set.isWellFormed && r.canCopy(set) {
+			if set := c.describeCopyset(voters); set.isWellFormed && r.canBalance(set) {
 				best, bestDifference, bestLoad = set, difference, s.replicaLoad
 			}
 		}

@@ -4,6 +4,7 @@
 // Balance minimizes the sum of squared store loads, where a region weighs one plus its relative
 // write rate. A move must lower that sum by a margin, so a steady workload reaches a fixed point.
 // Hot regions are spread first, by their write rates alone, and the others are balanced around them.
+// The replicas of large regions are balanced in the same way, but by the bytes of each store.
 //
 // Regions are placed on few distinct voter sets, called copysets, which keeps the number of peers
 // of a store constant as the cluster grows. Copysets are derived from the reported regions, so a
@@ -61,7 +62,8 @@ type Store struct {
 	Record     *wire.StoreRecord
 	Silence    time.Duration // since it was last heard
 	IsShedding bool
-	IsDiskFull bool // more replicas could use up its free space
+	IsDiskFull bool            // more replicas could use up its free space
+	DiskSpace  *wire.DiskSpace // nil if unknown
 }
 
 // Planner turns views into operations. It is not safe for concurrent use.
@@ -100,11 +102,18 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	p.lastPlanTime = view.Now
 
 	c.addMissingCopysets()
+	c.weighRegions(func(r *region) float64 { return r.loadWeight + r.getByteWeight() })
 	c.resumeCopies(p.options.MinResumedBytes)
 	c.repairRegions()
 	c.followSystemRegion()
+	c.markRedundantCopysets()
+	c.weighRegions((*region).getByteWeight)
+	c.relieveFillingDisks()
+	c.balanceReplicas((*region).isLarge)
+	c.evenOutBytes()
+	c.weighRegions(func(r *region) float64 { return r.loadWeight })
 	c.spreadHotRegions()
-	c.balanceReplicas()
+	c.balanceReplicas(func(r *region) bool { return !r.isLarge() })
 	c.balanceLeaders()
 	return c.operations
 }
@@ -122,6 +131,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
 		s.isDead = input.Silence >= p.options.RepairDelay || state == wire.StoreRecord_REPLACED
 		s.mustVacate, s.isDiskFull = s.isDead || state == wire.StoreRecord_DECOMMISSIONING, input.IsDiskFull
+		s.totalBytes, s.availableBytes = float64(input.DiskSpace.GetTotalBytes()), float64(input.DiskSpace.GetAvailableBytes())
 		c.stores = append(c.stores, s)
 		c.storesByID[id] = s
 	}
@@ -149,7 +159,8 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 	unitWriteRate := max(minWriteRate, totalWriteRate/float64(max(1, len(reports))))
 	for index := range c.regions {
 		r := &c.regions[index]
-		r.weight = 1 + r.history.writeRate/unitWriteRate
+		r.loadWeight = 1 + r.history.writeRate/unitWriteRate
+		r.weight = r.loadWeight
 		c.addRegion(r)
 	}
 }

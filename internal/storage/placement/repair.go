@@ -82,7 +82,7 @@ func (c *cluster) chooseSpreadTarget(r *region) *copyset {
 	})
 	kept := slices.DeleteFunc(slices.Clone(voters), func(s *store) bool { return s == worst })
 	if !slices.ContainsFunc(c.stores, func(s *store) bool {
-		return s.canReceive() && !r.copyset.contains(s) && countInZone(kept, s.zone) < countInZone(kept, worst.zone)
+		return s.canReceive(r) && !r.copyset.contains(s) && countInZone(kept, s.zone) < countInZone(kept, worst.zone)
 	}) {
 		return r.copyset
 	}
@@ -91,10 +91,10 @@ func (c *cluster) chooseSpreadTarget(r *region) *copyset {
 
 // completeVoters extends voters to the replication factor, with stores that can receive or else with those that r has.
 func (c *cluster) completeVoters(r *region, voters []*store) *copyset {
-	if set := c.findExtension(voters); set != nil {
+	if set := c.findExtension(r, voters); set != nil {
 		return set
 	}
-	voters = c.extendVoters(voters, (*store).canReceive, func(a, b *store) int {
+	voters = c.extendVoters(voters, func(s *store) bool { return s.canReceive(r) }, func(a, b *store) int {
 		return cmp.Or(a.copysetCount-b.copysetCount, compareReplicaLoads(a, b))
 	})
 	voters = c.extendVoters(voters, func(s *store) bool { return r.copyset.contains(s) && !s.isDead }, compareStoreIDs)
@@ -102,7 +102,7 @@ func (c *cluster) completeVoters(r *region, voters []*store) *copyset {
 }
 
 // findExtension returns the least loaded well-formed copyset that adds to voters only stores that can receive.
-func (c *cluster) findExtension(voters []*store) (best *copyset) {
+func (c *cluster) findExtension(r *region, voters []*store) (best *copyset) {
 	var bestLoad float64
 	for _, set := range c.copysets {
 		keptCount, isUsable, load := 0, set.isWellFormed, 0.0
@@ -110,7 +110,7 @@ func (c *cluster) findExtension(voters []*store) (best *copyset) {
 			if slices.Contains(voters, s) {
 				keptCount++
 			} else {
-				isUsable, load = isUsable && s.canReceive(), load+s.replicaLoad
+				isUsable, load = isUsable && s.canReceive(r), load+s.replicaLoad
 			}
 		}
 		if isUsable && keptCount == len(voters) && (best == nil || load < bestLoad) {
@@ -153,7 +153,7 @@ func (c *cluster) followSystemRegion() {
 		if r.isFollowing = r.report.Region.GetSpan().Overlaps(kv.RequestRecordSpan); !r.isFollowing {
 			return
 		}
-		if target := system.copyset; r.isBalanceable() && target != r.copyset && target.isWellFormed && target.isStable && r.canCopy(target) {
+		if target := system.copyset; r.isBalanceable() && target != r.copyset && target.isWellFormed && target.isStable && r.canBalance(target) {
 			c.moveReplicas(r, target)
 		}
 	}

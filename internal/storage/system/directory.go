@@ -187,7 +187,7 @@ func (d *Directory) Tick(now time.Duration) {
 	for _, store := range system.Stores {
 		report := d.reports[store.Id]
 		view.Stores = append(view.Stores, placement.Store{
-			Record: store, Silence: d.getSilence(store.Id), IsShedding: report.GetIsShedding(),
+			Record: store, Silence: d.getSilence(store.Id), IsShedding: report.GetIsShedding(), DiskSpace: report.GetDiskSpace(),
 			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
 		})
 	}

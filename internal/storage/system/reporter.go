@@ -65,7 +65,8 @@ type StoreState struct {
 	OracleAddress                          string
 	Timestamp                              kv.Timestamp
 	IsDiskVerified, IsShedding, IsDiskFull bool
-	IsRecovering                           bool // the disk is a copy, and some replica has yet to catch up
+	DiskSpace                              *wire.DiskSpace // or nil
+	IsRecovering                           bool            // the disk is a copy, and some replica has yet to catch up
 	// IsChanged means that a replica's placement has changed since the last tick.
 	IsChanged    bool
 	ListReplicas func() []*ReplicaStatus
@@ -172,7 +173,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 	replicas := state.ListReplicas()
 	count := len(replicas)
 	report := &wire.StoreReport{
-		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
+		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull, DiskSpace: state.DiskSpace,
 		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified || state.IsRecovering,
 		RequiredVersion: uint32(state.Versions.Required), MaxVersion: uint32(state.Versions.Limit.MaxVersion), OlderProcessAddress: state.Versions.Limit.Address,
 	}
