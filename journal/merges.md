@@ -51,7 +51,7 @@ and the routers drop a region when they see its id absorbed.
 ### Snapshots and removals
 
 - A snapshot of the target that lists a local region as absorbed destroys that replica **in the batch that installs it**. This goes by id and not by overlap, since the target may have split again.
-  The pieces of a resumable snapshot may replace the source's rows before that: they are then ahead of the log, like the target's own. The source's sweep must stop first.
+  The pieces of a [resumable snapshot](large-regions.md) may replace the source's rows before that: they are then ahead of the log, like the target's own. The source's sweep must stop first.
 - A partial snapshot is resumed only if no merge has followed its index. Today's test, an equal end key, would miss a split and a merge at one key.
 - A removal notice destroys a frozen source only if the store has no replica of the target with a state from before the merge.
 - A frozen replica that learns of the freeze by a snapshot acknowledges it like any other.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
@@ -22,7 +23,7 @@ const bucketBytes, bucketRowCount, bucketRowBytes = 32 << 10, 400, 1000
 
 // runWithBuckets runs test on one region of about 20 buckets, which node 0 leads.
 func runWithBuckets(t *testing.T, test func(c *testCluster, rowKeys []string)) {
-	tuning := storage.Tuning{MaxBucketBytes: bucketBytes, VersionRetention: 5 * time.Second, CheckpointInterval: time.Second}
+	tuning := storage.Tuning{MaxRegionBytes: 1 << 30, MaxBucketBytes: bucketBytes, VersionRetention: 5 * time.Second, CheckpointInterval: time.Second}
 	runCluster(t, 3, tuning, func(c *testCluster) {
 		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
 		rowKeys := listKeys("a", bucketRowCount)
@@ -87,5 +88,21 @@ func TestSpanOfAnIntentStaysWithinABucket(t *testing.T) {
 			require.True(t, isNamed(key), key)
 		}
 		require.False(t, isNamed(rowKeys[bucketRowCount/2]))
+	})
+}
+
+func TestRegionsStaySmallBelowTheirClusterVersion(t *testing.T) {
+	tuning := storage.Tuning{MaxRegionBytes: 1 << 30, MaxBucketBytes: bucketBytes, SnapshotPieceBytes: bucketRowBytes}
+	runClusterAtVersion(t, clusterversion.LargeRegions-1, 1, 3, 3, tuning, func(c *testCluster) {
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			require.False(t, slices.ContainsFunc(message.GetPeerBatch().GetSnapshotChunks(), (*wire.SnapshotChunk).GetIsResumable))
+		})
+		c.writeThroughFaults(model{}, strings.Repeat("v", bucketRowBytes), listKeys("a", bucketRowCount)...)
+		c.addNode()
+		c.sleep(time.Minute)
+		require.Positive(t, c.countKeys(3, 'd'))
+		for _, report := range c.getStatus().Regions {
+			require.LessOrEqual(t, report.ByteCount, uint64(bucketBytes))
+		}
 	})
 }

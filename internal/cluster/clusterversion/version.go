@@ -18,6 +18,8 @@ const (
 	Initial Version = iota + 3
 	// Versioned means that every process names the version that it supports.
 	Versioned
+	// LargeRegions adds resumable snapshots, and so lets a region grow beyond one bucket.
+	LargeRegions
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
@@ -32,7 +33,9 @@ type outgoingTransfer struct {
 	isCancelled     bool
 }
 
-func (t *Table) hasResumableSnapshots() bool { return t.GetClusterInfo() != nil }
+func (t *Table) hasResumableSnapshots() bool {
+	return t.GetClusterInfo().GetClusterVersion() >= clusterversion.LargeRegions
+}
 
 // StartSnapshot implements replica.Machine.
 func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {

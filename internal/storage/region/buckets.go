@@ -126,7 +126,8 @@ func (s *State) loadBuckets(stored *format.RegionState) {
 	agedCount := stored.SweepProgress.GetAgedByteCount()
 	bucket := &format.Bucket{
 		Start: s.Region.Start, SweptFloor: s.Floors.GetVersion(),
-		RecentByteCount: s.Applied.WrittenByteCount - agedCount, AgedByteCount: agedCount - stored.SweepProgress.GetSweptByteCount(),
+		RecentByteCount: s.Applied.WrittenByteCount - min(agedCount, s.Applied.WrittenByteCount),
+		AgedByteCount:   agedCount - stored.SweepProgress.GetSweptByteCount(),
 	}
 	if s.Applied.MaxCommitTimestamp > bucket.SweptFloor { // the counts lack the writes from before the split that created the region
 		bucket.RecentByteCount = max(bucket.RecentByteCount, 1)

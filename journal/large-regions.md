@@ -1,0 +1,54 @@
+# Large regions
+
+## Problem
+
+A region of 512 MiB gets about 12 commits a second, so Raft batches nothing. One group needs 0.35 of the storage CPU of 800. But a region could not grow:
+
+- A snapshot was one table file. It began again after any stall, pinned the old data of its whole node, and was read on the region's actor.
+- Once an eighth of a region was rewritten, every replica scanned all of it, and the leader did so twice.
+- Placement ignored bytes. Nodes held 2.7 to 5.8 GB, and nothing left a filling disk.
+
+## Resumable snapshots
+
+| Option | Verdict |
+|---|---|
+| Split a large region before it is copied | Each repair would undo the gain until a merge follows |
+| Install the state first, follow the log, and pull the rows afterwards from any replica | It needs no log retention, and was the first choice. But a voter would then acknowledge entries without having the rows. Two such voters leave one copy of the data, and demoting a voter first lets one more failure stop the region |
+| Stage all pieces as files, and ingest them at once | A lagging voter needs twice the space, and the files need their own recovery |
+| **Replace the rows in place, and install the state last** | Chosen. Raft sees an ordinary snapshot, and "rows may be ahead of the applied index" already held after a crash |
+
+No piece needs a consistent view. Versions are immutable, and the writes to one key are logged in timestamp order. So whatever the log writes again is followed by every later
+version of that key, its tombstone included.
+
+The model (`internal/testing/model/snapshot`, 468,297 states) shows that four rules are needed:
+
+1. The sender has applied the stored state's index.
+2. A later state starts without pieces.
+3. Applying any entry discards the partial snapshot. The entry could write a version that the sender has swept along with its tombstone, and the state would then skip the tombstone's entry.
+4. A piece clears the marks of rows that a former leader wrote ahead of its log. The first model could write ahead only the very next entry, and so missed this rule.
+
+The index of the state is replicated, so that followers keep the log for a successor. The first rule for releasing that log used Raft's pending snapshot index, which a *new* attempt raises. A stall
+of 15 s then sent the region twice. It now waits for the recipient's acknowledged index.
+
+Placement used to drop a learner 2 s after its store fell silent. If the copy takes longer than `--repair-delay`, it now waits until that store counts as dead.
+
+**Cost.** A region does not split during such a transfer. Each replica keeps the log of the transfer's duration, where only the leader did. A resumed replica is swept once.
+
+## Buckets
+
+A bucket is only a key range with counts. A measurement divides one above 512 MiB, and a sweep is ordered for the buckets whose writes pay for a scan. No result of a command depends on the counts, so a replica of an earlier release
+may ignore them. A bucket is measured after a sweep only if that sweep deleted something, which spares a table of inserts the leader's second scan. Pieces of snapshots are cut by bytes, and not at buckets: an interruption
+then repeats 2 s instead of 16 s.
+
+The span of an intent is cut at buckets, so a large transaction holds and resets no more keys than before.
+
+## Placement by bytes
+
+One weight for count, writes and bytes lets empty regions make up for bytes. So regions of 64 MiB or more are balanced by bytes alone, and the others around them. In the planner's model, with 15 large replicas a store:
+
+| Largest store against the smallest | 60 stores |
+|---|---|
+| Moves between copysets only | 1.22 |
+| Then moves of single replicas | 1.07, with 6.2 peers a store |
+
+With 4 to 12 stores the result is 1.04 to 1.08. Hot regions are still placed by their writes only.
