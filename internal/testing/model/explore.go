@@ -1,6 +1,6 @@
 // Package model is an explicit-state model checker. Its subpackages model the parts of the commit and
 // feed protocols, and each may assume what the ones before it check: timestamp, fence, commit, outcome, feed, cache,
-// snapshot, merge.
+// snapshot, merge, home.
 //
 // The models share no code with the product. A message that was sent stays deliverable forever and need never
 // be delivered, which covers loss, delay, reordering and duplication.
