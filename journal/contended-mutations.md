@@ -37,3 +37,25 @@ twelve writers of those rows took 0.9-1.8 s in all, through `Store.Reserve` afte
 
 A hot row commits once per read and commit latency. Running the queued mutations of one key as a single transaction would
 multiply that, but needs several request records in one commit.
+
+## Turns and predictions
+
+Slow mutations and jobs cannot form groups. Each reserved its row by itself, was refused after 500 ms, and ran unprotected. The rule is now that
+work has its row before it starts, oldest first. Measured in virtual time: 600 writers of one row, 15 ms a run, on three servers that share a
+core, with storage's rules for reservations. One writer commits 62 times a second.
+
+| Step | Commits/s | Runs of the test |
+|---|---|---|
+| Turns: one such transaction for each key and server is in storage's queue, and a slow one never runs after a refusal | 4-6 | 3 |
+| And predictions: a call that equals a waiting call waits too, without a first run | 45-61 | 16 |
+| The same, but a call that is predicted to be slow may join a group (rejected) | 29-60 | 6 |
+| Predictions, and a transaction keeps its reservation across a conflict | 59-61 | 60 |
+
+Turns alone fixed the jobs. I expected them to fix the writers too, but discarded first runs still took the whole core.
+
+The spread of the second row was a cascade that sustained itself. A transaction that conflicted released its reservation, the next got the row, and the first returned as the oldest and aborted it.
+
+**Costs.** One map lookup for each mutation. A wrong prediction, as for a function that draws its keys at random, makes a call wait behind one that it does not conflict with.
+A turn holds up the later writers of any of its keys, for at most 500 ms and two runs.
+
+**Not built.** Learning which arguments select the row, from the calls that collided. With an indirect key, it would capture bystanders.

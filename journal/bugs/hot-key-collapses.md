@@ -34,5 +34,6 @@ The cause is read from the code and the retry counters. A mutation runs once bef
 so each server may start 64 such runs a second however few commit, which is a core's worth. The one transaction that can commit waits for the processor behind them. A run that takes over 25 ms with that wait
 also joins no queue, and a group takes no further member.
 
-No fix was tried. Permits that do not expire would let a hot key or a lost region keep out all other mutations, so admission would have to learn a mutation's keys before its first run.
-`TestKnownIssueSlowWritersOfOneRowLoseGoodput` models the shared core in virtual time, and gets 9 commits a second instead of 62. With processors of their own, the same servers kept 60 of 61.
+Permits that do not expire would let a hot key or a lost region keep out all other mutations, so a server has to learn a mutation's keys before its first run.
+[Predictions](../contended-mutations.md#turns-and-predictions) do that for equal calls, which now keep 59 to 61 of 62 commits a second in a model of the shared core in virtual time.
+Calls with distinct arguments still collapse: `TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput`. With processors of their own, the same servers kept 60 of 61.

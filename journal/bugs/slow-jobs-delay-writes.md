@@ -1,4 +1,4 @@
-# Slow jobs on one row delay the writes of clients to it (open)
+# Slow jobs on one row delay the writes of clients to it
 
 **Found by** an independent test of jobs, in which a write took 8 s.
 
@@ -13,7 +13,8 @@
 **Cause**, read from the code. Up to 128 jobs are in progress, each in a transaction of its own. Storage grants the row to the oldest, so a new write waits for all of them.
 It refuses a reservation after 500 ms, and that job then runs unprotected and conflicts. Those runs take the processors from the one that can commit.
 
-**No fix was tried.** A lower priority for jobs would let the clients of a hot row starve them. Fewer concurrent jobs would let one row delay the jobs of all others.
-The runner would have to queue jobs by the keys of their first runs.
+**Fix.** Jobs that conflict take [turns](../contended-mutations.md#turns-and-predictions) on their server, so only one is in storage's queue.
 
-**Test.** `TestKnownIssueSlowJobsDelayWritesToTheirRow`.
+**Rejected.** A lower priority for jobs would let the clients of a hot row starve them. Fewer concurrent jobs would let one row delay the jobs of all others.
+
+**Tests.** `TestWriteDoesNotWaitForAllSlowJobsOfItsRow`, `TestSlowTransactionsOfOneRowRunAtMostTwice`.

@@ -15,7 +15,6 @@ import (
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/job"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -52,7 +51,7 @@ func newCounterApp() *readset.App {
 }
 
 // The bound counts commits, and so does not depend on the speed of the machine.
-func TestKnownIssueSlowJobsDelayWritesToTheirRow(t *testing.T) {
+func TestWriteDoesNotWaitForAllSlowJobsOfItsRow(t *testing.T) {
 	const jobCount, maxPrecedingCount = 30, 5
 	storage, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), StorageNodeCount: 1})
 	require.NoError(t, err)
@@ -70,14 +69,10 @@ func TestKnownIssueSlowJobsDelayWritesToTheirRow(t *testing.T) {
 	defer cancel()
 	running.Go(func() { runner.Run(ctx) })
 
-	var violation error
-	for startCount := 0; startCount < jobCount && violation == nil; {
+	for startCount := 0; startCount < jobCount; {
 		endCount, err := strconv.Atoi(node.MustCall(t, "counter:add", `{"id":0,"jobCount":0}`))
 		require.NoError(t, err)
-		if endCount-startCount > maxPrecedingCount {
-			violation = fmt.Errorf("one write waited for %d jobs", endCount-startCount)
-		}
+		require.LessOrEqual(t, endCount-startCount, maxPrecedingCount, "jobs that one write waited for")
 		startCount = endCount
 	}
-	knownissue.ExpectFailure(t, violation)
 }

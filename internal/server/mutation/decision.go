@@ -128,6 +128,9 @@ var restartPlan = attemptPlan{backoff: outageBackoff, snapshot: freshSnapshot}
 type retryDecision struct {
 	state  retryState
 	reason string // "" unless the retry is counted
+	// keepsReservation keeps the transaction's position in storage's queue. If it left and returned, its age would abort the
+	// transaction that had got the keys meanwhile, which would do the same to the next.
+	keepsReservation bool
 	// stalled or locked, if not nil, names a key for which the only member waits, without the transaction's keys.
 	stalled *cache.StalledError
 	locked  *kv.LockedError
@@ -163,6 +166,7 @@ func decideRetry(state retryState, failure attemptFailure) retryDecision {
 	switch decision.reason {
 	case retryConflict:
 		decision.state.isContended, decision.plan = true, attemptPlan{backoff: conflictBackoff, snapshot: laterSnapshot}
+		decision.keepsReservation = state.isContended
 		if state.mode == modeSolo && failure.canQueue {
 			decision.state.mode = modeGroup
 		}
@@ -176,7 +180,7 @@ func decideRetry(state retryState, failure attemptFailure) retryDecision {
 	// The cause may be a region or a lock that only some members need.
 	decision.state.divisionTime = cmp.Or(state.divisionTime, failure.now+keyWaitTimeout)
 	if state.isGroup() && (decision.transfersKeys || failure.now >= decision.state.divisionTime) {
-		decision.members = divideMembers
+		decision.members, decision.keepsReservation = divideMembers, false
 	}
 	return decision
 }

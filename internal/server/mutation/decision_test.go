@@ -36,6 +36,11 @@ func TestDecideRetry(t *testing.T) {
 			failure:  attemptFailure{err: kv.ErrConflict},
 			expected: retryDecision{state: retryState{isContended: true, divisionTime: divisionTime}, reason: retryConflict, plan: conflictPlan},
 		},
+		"a second conflict keeps the reservation": {
+			state:    retryState{isContended: true, divisionTime: now},
+			failure:  attemptFailure{err: kv.ErrConflict},
+			expected: retryDecision{state: retryState{isContended: true, divisionTime: now}, reason: retryConflict, keepsReservation: true, plan: conflictPlan},
+		},
 		"a part of a group does not grow again": {
 			state:    retryState{mode: modeSoloPart, divisionTime: now},
 			failure:  attemptFailure{err: kv.ErrConflict, canQueue: true},

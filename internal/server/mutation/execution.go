@@ -25,7 +25,8 @@ type execution struct {
 	startTime  time.Duration
 	done       func(Reply, error)
 	isAnswered atomic.Bool
-	groupTimer host.Timer // nil unless the member is in a group
+	groupTimer host.Timer  // nil unless the member is in a group
+	prediction *prediction // that it has published, or nil
 }
 
 // RunJob implements batch.Job.
@@ -60,7 +61,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 	e.permit = w.AcquirePermit()
 	if needsFreshStamp {
 		t.restartMember(&e.member)
-	} else {
+	} else if predicted := e.findPrediction(); predicted == nil || !x.waitAsPredicted(predicted) {
 		x.runAttempt(w)
 	}
 }
@@ -174,6 +175,7 @@ func (e *execution) handleFailure(err error) { e.finish(Reply{}, err) }
 func (e *execution) finish(reply Reply, err error) {
 	e.permit.Release(err == nil)
 	e.setGrouped(false)
+	e.withdrawPrediction()
 	e.sendAnswer(reply, err)
 }
 

@@ -50,11 +50,12 @@ type Reply struct {
 
 // Executor runs the mutations of clients. It is safe for concurrent use.
 type Executor struct {
-	transactor *Transactor
-	catalog    function.Catalog
-	pool       *batch.Pool
-	sharedFlow batch.Flow
-	classes    sync.Map // of *functionClass, by function name
+	transactor  *Transactor
+	catalog     function.Catalog
+	pool        *batch.Pool
+	sharedFlow  batch.Flow
+	classes     sync.Map // of *functionClass, by function name
+	predictions sync.Map // of *prediction, by fingerprint
 }
 
 // NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
@@ -141,6 +142,7 @@ type invocation struct {
 	arguments      []byte
 	seed           [32]byte // of every run, so that a retry draws the keys that it has reserved
 	record         record   // of the last run
+	claimsRead     []string // by the last run
 	hasRun         bool
 }
 
@@ -177,6 +179,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp, worker *ba
 		return nil, nil, err
 	}
 	i.record.value, i.record.failure, i.record.isRefusal = outcome.Value, outcome.Thrown, false
+	i.claimsRead = outcome.ClaimsRead
 	reply := i.record.encode()
 	if len(reply) > MaxReplyBytes {
 		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)

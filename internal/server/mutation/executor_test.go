@@ -151,6 +151,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		time.Sleep(2 * keyWaitTimeout)
 		synctest.Wait()
 		require.Empty(t, f.transactor.queues.owners)
+		require.Empty(t, f.transactor.queues.lastTurns)
 	})
 }
 

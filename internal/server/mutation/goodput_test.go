@@ -7,19 +7,69 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
+// grantReservations makes the store treat all reservations as those of one row, by the rules of a region's leader: they are granted
+// from the oldest, refused after 500 ms, and exclude younger commits until they expire or their transaction commits.
+func (f *fixture) grantReservations() {
+	var mutex sync.Mutex
+	expiryTimes := map[kv.Priority]time.Time{}
+	hasOlder := func(priority kv.Priority) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for other, expiryTime := range expiryTimes {
+			if other.IsOlder(priority) && time.Now().Before(expiryTime) {
+				return true
+			}
+		}
+		return false
+	}
+	setDuration := func(priority kv.Priority, duration time.Duration) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		delete(expiryTimes, priority)
+		if duration > 0 {
+			expiryTimes[priority] = time.Now().Add(duration)
+		}
+	}
+	f.store.interceptReserve = func(transaction *kv.Transaction, duration time.Duration) error {
+		const maxWaitTime = 500 * time.Millisecond
+		setDuration(transaction.Priority, min(duration, 1)*maxWaitTime)
+		for startTime := time.Now(); duration > 0 && hasOlder(transaction.Priority); time.Sleep(time.Millisecond / 4) {
+			if time.Since(startTime) >= maxWaitTime {
+				return kv.ErrConflict
+			}
+		}
+		setDuration(transaction.Priority, duration)
+		return nil
+	}
+	f.store.findFailure = func(transaction *kv.Transaction) error {
+		if hasOlder(transaction.Priority) {
+			return kv.ErrConflict
+		}
+		setDuration(transaction.Priority, 0)
+		return nil
+	}
+}
+
 // measureGoodput returns the commits per second of writers of one row, on three servers that share one core.
-func measureGoodput(t *testing.T, writerCount int) int64 {
+func measureGoodput(t *testing.T, writerCount int, hasDistinctArguments bool) int64 {
 	const warmupTime, measuredSeconds = 10 * time.Second, 10
 	var commitCount atomic.Int64
 	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.grantReservations()
 		core := make(chan struct{}, 1)
-		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			call.Arguments = []byte(`"hot"`)
 			core <- struct{}{}
 			time.Sleep(15 * time.Millisecond)
 			<-core
@@ -38,6 +88,9 @@ func measureGoodput(t *testing.T, writerCount int) int64 {
 			writers.Go(func() {
 				for flow := (&batch.Flow{IsNewWork: true}); time.Now().Before(endTime); {
 					request := newRequest("slow", "hot")
+					if hasDistinctArguments {
+						request.Arguments = fmt.Appendf(nil, "%q", request.ID)
+					}
 					request.Flow = flow
 					if _, err := servers[index%len(servers)].Execute(request, testTimeout); err != nil {
 						time.Sleep(500 * time.Millisecond)
@@ -53,10 +106,70 @@ func measureGoodput(t *testing.T, writerCount int) int64 {
 	return commitCount.Load() / measuredSeconds
 }
 
-func TestKnownIssueSlowWritersOfOneRowLoseGoodput(t *testing.T) {
-	var violation error
-	if capacity, goodput := measureGoodput(t, 1), measureGoodput(t, 600); 100*goodput < 85*capacity {
-		violation = fmt.Errorf("600 writers commit %d times a second, and one writer %d times", goodput, capacity)
+func checkGoodput(t *testing.T, hasDistinctArguments bool) error {
+	if capacity, goodput := measureGoodput(t, 1, hasDistinctArguments), measureGoodput(t, 600, hasDistinctArguments); 100*goodput < 85*capacity {
+		return fmt.Errorf("600 writers commit %d times a second, and one writer %d times", goodput, capacity)
 	}
-	knownissue.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestSlowWritersOfOneRowKeepTheirGoodput(t *testing.T) {
+	require.NoError(t, checkGoodput(t, false))
+}
+
+func TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput(t *testing.T) {
+	knownissue.ExpectFailure(t, checkGoodput(t, true))
+}
+
+// All callers make the same call, which writes the caller's own row.
+func TestPredictionDelaysNoCallerWithOtherClaims(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		increment := newProgram()["increment"]
+		f.catalog.SetProgram(0, functiontest.Program{"own": {IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			call.Arguments = []byte(call.Identity["sub"])
+			outcome, err := increment.Body(call)
+			outcome.ClaimsRead = []string{"sub"}
+			return outcome, err
+		}}})
+		f.store.findFailure = func(transaction *kv.Transaction) error {
+			if string(transaction.Writes[0].Key) == "heavy" {
+				time.Sleep(keyWaitTimeout / 2)
+			}
+			return nil
+		}
+		newOwnRequest := func(subject string) Request {
+			request := newRequest("own", "")
+			request.Identity = function.Identity{"sub": fmt.Sprintf("%q", subject)}
+			return request
+		}
+		for range 3 {
+			f.Start(newOwnRequest("heavy"), testTimeout, func(Reply, error) {})
+			time.Sleep(time.Millisecond)
+		}
+		startTime := time.Now()
+		f.requireValue(t, newOwnRequest("other"), "1")
+		require.Less(t, time.Since(startTime), 10*time.Millisecond)
+	})
+}
+
+func TestSlowTransactionsOfOneRowRunAtMostTwice(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const callCount = 80
+		f.grantReservations()
+		var runCount atomic.Int64
+		var calls sync.WaitGroup
+		for range callCount {
+			calls.Go(func() {
+				_, err := f.transactor.Transact(testTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+					runCount.Add(1)
+					value, err := snapshot.Get([]byte("a"))
+					time.Sleep(100 * time.Millisecond)
+					return []kv.Pair{{Key: []byte("a"), Value: append([]byte("x"), value...)}}, err
+				})
+				assert.NoError(t, err)
+			})
+		}
+		calls.Wait()
+		require.LessOrEqual(t, runCount.Load(), int64(2*callCount))
+	})
 }

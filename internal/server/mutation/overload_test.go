@@ -399,9 +399,10 @@ func TestWaiterOfAKeyIsAnsweredWithinTheTimeout(t *testing.T) {
 			if _, isRetry := startedCalls.LoadOrStore(call.Seed, true); isRetry {
 				time.Sleep(maxGroupRunTime / 2)
 			}
+			call.Arguments = []byte(`"a"`)
 		}))
-		for range 500 {
-			f.Start(newRequest("slow", "a"), 3*testTimeout, func(Reply, error) {})
+		for index := range 500 { // with distinct arguments, so that each has a first run
+			f.Start(newRequest("slow", strconv.Itoa(index)), 3*testTimeout, func(Reply, error) {})
 		}
 		time.Sleep(time.Millisecond)
 		require.LessOrEqual(t, f.measureFailure(t, newRequest("slow", "a"), errorcode.Conflict), testTimeout)

@@ -22,8 +22,9 @@ const (
 // transactions on one key only one can commit, so without a queue they make n*n/2 attempts and n commits. The queues
 // save work only: safety never depends on them.
 type keyQueues struct {
-	mutex  sync.Mutex
-	owners map[uint64]*transaction // by the hash of the key
+	mutex     sync.Mutex
+	owners    map[uint64]*transaction // by the hash of the key
+	lastTurns map[uint64]*turn        // likewise
 }
 
 // queueState is the part of a transaction that keyQueues.mutex guards.
@@ -60,15 +61,21 @@ func (x *transaction) acquireKeysOrWait() {
 	defer q.mutex.Unlock()
 	if !x.isGroup() {
 		if owner := x.findOwner(x.attempt, written); owner != nil {
-			x.members[0].soloAttempt = x.attempt
-			owner.addWaiters(x.members)
-			x.members = nil
-			x.metrics.retries.WithLabelValues(retryQueued).Inc()
+			x.members[0].observeWait(x.attempt, x.runTime)
+			x.joinQueue(owner, x.attempt)
 			return
 		}
 	}
 	x.releaseKeys()
 	x.acquireKeys(written)
+}
+
+// joinQueue moves the only member to the waiters of owner. It requires keyQueues.mutex.
+func (x *transaction) joinQueue(owner *transaction, attempt *kv.Transaction) {
+	x.members[0].soloAttempt = attempt
+	owner.addWaiters(x.members)
+	x.members = nil
+	x.metrics.retries.WithLabelValues(retryQueued).Inc()
 }
 
 // mergeIntoOwner moves the members and waiters of a group, or of a part of one, to the queue of another owner of a key of

@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -21,9 +22,11 @@ const (
 
 // retryAfter carries out what decideRetry returns for the error of an attempt. It blocks.
 func (x *transaction) retryAfter(err error) {
-	x.releaseReservation()
 	failure := attemptFailure{err: err, now: x.host.Now(), canQueue: x.canQueue(), isConfirmation: x.isConfirmation}
 	decision := decideRetry(x.retryState, failure)
+	if !decision.keepsReservation || !x.hasExactReservation() {
+		x.releaseReservation()
+	}
 	x.retryState, x.isConfirmation = decision.state, false
 	x.members[0].observeFailure(failure)
 	if decision.reason != "" {
@@ -146,17 +149,29 @@ func (x *transaction) reserveKeys() (kv.Timestamp, error) {
 	if !x.isContended || last == nil {
 		return 0, nil
 	}
+	if err := x.awaitTurn(last); err != nil {
+		return 0, err
+	}
+	if x.reservation != nil && x.reservation.Priority != first.priority {
+		x.releaseReservation() // its member has left the group
+	}
 	x.reservation = new(*last)
 	x.reservation.Priority, x.reservation.Reads = first.priority, predictReads(x.swapReservedReads(last.Reads), last.Reads)
-	committed, err := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))
+	committed, err := x.store.Reserve(x.reservation, x.getReservationTime(), max(0, x.getTimeout()))
 	switch locked, isLocked := errors.AsType[*kv.LockedError](err); {
 	case isLocked && first.failsIfBlocked:
 		return 0, newLockedCause(locked)
 	case isLocked, errors.Is(err, kv.ErrConflict) && x.mergeIntoOwner(last):
 		return 0, err
+	case errors.Is(err, kv.ErrConflict) && x.turn != nil && x.runTime > maxGroupRunTime:
+		return 0, err // an unprotected run would only take a processor from the transaction that has the keys
 	default: // any other error only leaves the next attempt unprotected
 		return committed, nil
 	}
+}
+
+func (x *transaction) getReservationTime() time.Duration {
+	return 2*max(x.runTime, maxGroupRunTime) + reserveMargin
 }
 
 // chooseSnapshot sets x.stamp to a stamp that satisfies rule, at or above minTimestamp.
@@ -174,6 +189,14 @@ func (x *transaction) chooseSnapshot(rule snapshotRule, minTimestamp kv.Timestam
 		x.stamp, x.isStampFresh = stamp, true
 	}
 	return err
+}
+
+// hasExactReservation reports whether x has reserved the keys of its last attempt, and no others. Its next reservation then
+// replaces the current reservation in every region.
+func (x *transaction) hasExactReservation() bool {
+	return x.reservation != nil && x.attempt != nil && x.reservation.Priority == x.members[0].priority &&
+		slices.EqualFunc(x.reservation.Writes, x.attempt.Writes, func(a, b kv.Pair) bool { return bytes.Equal(a.Key, b.Key) }) &&
+		slices.EqualFunc(x.reservation.Reads, x.attempt.Reads, func(a, b kv.Span) bool { return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) })
 }
 
 // releaseReservation does not block.

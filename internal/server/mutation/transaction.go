@@ -29,6 +29,8 @@ type operation interface {
 	needsRecord() bool
 	// observeFailure precedes the wait for another attempt of a transaction whose first member this is.
 	observeFailure(failure attemptFailure)
+	// observeWait reports that the member waits for another writer of a key of its attempt.
+	observeWait(attempt *kv.Transaction, runTime time.Duration)
 	// setGrouped reports whether the next waits of the member are those of a group, which ignore its deadline.
 	setGrouped(isGrouped bool)
 	// handleCommit reports that the last run has committed.
@@ -73,6 +75,7 @@ type transaction struct {
 	queueState
 	retryState
 	members []*member
+	turn    *turn // nil until it needs a reservation outside a group
 
 	// Of the next or current attempt:
 	plan  attemptPlan
@@ -141,7 +144,7 @@ func (x *transaction) startCommit() {
 		timeout = max(timeout, minConfirmationTimeout)
 	}
 	var groupReservation *kv.Transaction
-	if x.isGroup() {
+	if x.isGroup() && !x.hasExactReservation() {
 		groupReservation, x.reservation = x.reservation, nil
 	}
 	t.store.StartCommit(x.attempt, timeout, x.receiveOutcome)
@@ -164,6 +167,9 @@ func (x *transaction) receiveOutcome(result kv.CommitResult, err error) {
 // end requires that no member is left. It does not block.
 func (x *transaction) end() {
 	x.releaseReservation()
+	if x.turn != nil {
+		x.queues.endTurn(x.turn)
+	}
 	x.transferKeys()
 }
 

@@ -51,7 +51,7 @@ func NewTransactor(config Config) *Transactor {
 		host:   config.Host,
 		store:  config.Store,
 		cache:  config.Cache,
-		queues: keyQueues{owners: map[uint64]*transaction{}},
+		queues: keyQueues{owners: map[uint64]*transaction{}, lastTurns: map[uint64]*turn{}},
 	}
 	t.metrics = newMetrics(config.Registerer)
 	return t
@@ -114,10 +114,11 @@ func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *batch
 	return writes, nil, err
 }
 
-func (*transactCall) encodeRefusal(*function.Error) []byte { return nil }
-func (*transactCall) needsRecord() bool                    { return true }
-func (*transactCall) observeFailure(attemptFailure)        {}
-func (*transactCall) setGrouped(bool)                      {}
+func (*transactCall) encodeRefusal(*function.Error) []byte       { return nil }
+func (*transactCall) needsRecord() bool                          { return true }
+func (*transactCall) observeFailure(attemptFailure)              {}
+func (*transactCall) observeWait(*kv.Transaction, time.Duration) {}
+func (*transactCall) setGrouped(bool)                            {}
 
 func (c *transactCall) handleCommit(timestamp kv.Timestamp)        { c.finish(timestamp, nil) }
 func (c *transactCall) handleDuplicate(record kv.CommittedRequest) { c.finish(record.Timestamp, nil) }

@@ -1,0 +1,88 @@
+package mutation
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+// turn orders the contended transactions of one server that cannot form a group, because they are slow or are calls of Transact.
+// Only the oldest writer of a key asks storage to reserve it. If all did, storage would refuse most after its wait, and any later
+// writer, on any server, would queue behind them all. keyQueues.mutex guards a turn.
+type turn struct {
+	keys             []uint64
+	predecessorCount int
+	successors       []*turn
+	isEnded          bool
+	started          host.Signal
+}
+
+// awaitTurn returns once the earlier transactions that write keys of attempt have had their turns. Calls of Transact and
+// requests of clients do not wait for each other here, so that a burst of jobs delays a client's write by one job.
+func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
+	if x.mode != modeSolo || x.turn != nil || len(attempt.Writes) > maxQueuedKeyCount {
+		return nil
+	}
+	only, current := x.members[0], &turn{keys: hashWrittenKeys(attempt), started: x.host.NewSignal()}
+	if _, isTransactCall := only.operation.(*transactCall); isTransactCall {
+		for index, key := range current.keys {
+			current.keys[index] = ^key
+		}
+	}
+	x.turn = current
+	if x.queues.addTurn(current) {
+		x.transferKeys()
+		only.observeWait(attempt, x.runTime)
+		if !current.started.Wait(max(0, x.getTimeout())) {
+			return kv.ErrConflict
+		}
+		only.priority = x.newPriority() // its age would put it ahead of the writers that have queued in storage meanwhile
+	}
+	// The transaction may get stuck on a region that its successors do not need.
+	queues := &x.queues
+	x.host.AfterFunc(keyWaitTimeout+x.getReservationTime(), func() { queues.endTurn(current) })
+	return nil
+}
+
+// addTurn reports whether added has to wait.
+func (q *keyQueues) addTurn(added *turn) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, key := range added.keys {
+		if last := q.lastTurns[key]; last != nil && last != added && !slices.Contains(last.successors, added) {
+			last.successors = append(last.successors, added)
+			added.predecessorCount++
+		}
+		q.lastTurns[key] = added
+	}
+	return added.predecessorCount > 0
+}
+
+// endTurn may be repeated. If ended has not started, its successors still wait for its predecessors.
+func (q *keyQueues) endTurn(ended *turn) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	ended.isEnded = true
+	q.advanceTurn(ended)
+}
+
+func (q *keyQueues) advanceTurn(current *turn) {
+	if current.predecessorCount > 0 {
+		return
+	}
+	if !current.isEnded {
+		current.started.Notify()
+		return
+	}
+	for _, key := range current.keys {
+		if q.lastTurns[key] == current {
+			delete(q.lastTurns, key)
+		}
+	}
+	for _, successor := range current.successors {
+		successor.predecessorCount--
+		q.advanceTurn(successor)
+	}
+	current.keys, current.successors = nil, nil
+}
