@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -26,7 +27,7 @@ func newMatchCommand() *cobra.Command {
 			if options.Seed == 0 {
 				options.Seed = uint64(rand.Uint32())
 			}
-			process.Tune() // as a server does
+			process.Tune(process.Memory{BudgetBytes: math.MaxInt64}) // as a server does
 			report, err := match.Run(command.Context(), options)
 			if err != nil {
 				return err

@@ -161,3 +161,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors."
+      - alert: ReadsetMemoryNearBudget
+        expr: min_over_time(go_memstats_heap_alloc_bytes[10m]) / readset_memory_budget_bytes > 0.7
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The live heap of {{ $labels.instance }} is {{ $value | humanizePercentage }} of its `--memory`."

@@ -129,3 +129,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "A scheduled mutation was due 7m 0s ago, and has neither committed nor failed." }
+
+  - name: garbage near the memory budget, and live data near it
+    interval: 1m
+    input_series:
+      - { series: 'go_memstats_heap_alloc_bytes{instance="a"}', values: 40+10x4 40+10x4 40+10x4 40+10x4 }
+      - { series: 'go_memstats_heap_alloc_bytes{instance="b"}', values: 80x20 }
+      - { series: 'readset_memory_budget_bytes{instance="a"}', values: 100x20 }
+      - { series: 'readset_memory_budget_bytes{instance="b"}', values: 100x20 }
+    alert_rule_test:
+      - alertname: ReadsetMemoryNearBudget
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations: { summary: "The live heap of b is 80% of its `--memory`." }

@@ -58,7 +58,8 @@ type Config struct {
 	AllowedOrigins    []string
 	PublicFiles       fs.FS         // served at the paths that are no endpoint, or nil
 	CacheBytes        int           // 0 selects the cache's default
-	ClientMemoryBytes int           // 0 selects budget.GetDefaultLimitBytes
+	ClientMemoryBytes int           // 0 selects budget.DefaultLimitBytes
+	RunMemoryBytes    int           // see cache.Config
 	HeartbeatInterval time.Duration // 0 selects the gateway's default
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
@@ -104,11 +105,6 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.ClientMemoryBytes == 0 {
-		if config.ClientMemoryBytes, err = budget.GetDefaultLimitBytes(); err != nil {
-			return nil, fmt.Errorf("set --client-memory: %w", err)
-		}
-	}
 	// The gateway's own heartbeats make TCP keep-alives redundant.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address.String())
 	if err != nil {
@@ -119,7 +115,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	metrics := prometheus.NewRegistry()
 	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
 	registerAdmissionGauges(metrics, s.pool)
-	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, Registerer: metrics, Logger: config.Logger})
+	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, RunMemoryBytes: config.RunMemoryBytes, Registerer: metrics, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
@@ -139,7 +135,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Executor:          mutation.NewExecutor(transactor, s.catalog, s.pool),
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
-		Memory:            budget.New(config.ClientMemoryBytes),
+		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
 		CheckReadiness:    s.checkReadiness,
 		MeasureDelays:     s.measureDelays,
 		HeartbeatInterval: config.HeartbeatInterval,

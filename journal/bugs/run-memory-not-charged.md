@@ -17,5 +17,4 @@
 The first lowers the peak, but is no bound: it misses replies that are arriving, read-ahead, and the rows that a function keeps. Under the second no query finished, probably because the scheduler
 retries a refused run after 50 ms, and the runs keep displacing each other.
 
-**Open.** A bound needs runs that wait for memory, oldest first, before they read, and a payer for a run that several callers share. That changes the admission of every run:
-`TestKnownIssueMemoryOfARunIsNotCharged`.
+**Fix.** Runs wait for memory, oldest first: see [the memory budget](../memory-budget.md), and `TestLargeRunsAllFinishWithinTheirMemory`.

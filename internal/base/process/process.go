@@ -1,20 +1,17 @@
-// Package process holds the operating system settings with which a node's process runs faster. None
+// Package process holds the settings of the collector and the operating system with which a node's process runs faster. None
 // changes what the node does, so one that the system refuses is ignored. journal/process-settings.md has
 // the measurements.
 package process
 
-import (
-	"os"
-	"runtime/debug"
-)
+import "sync"
 
-// gcPercent halves the collector's work, and the time in which it takes every idle processor.
-const gcPercent = 200
+var tuning sync.Once
 
-// Tune applies the settings. Call it once, before the heap grows.
-func Tune() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	tuneSystem()
+// Tune applies the settings, and keeps the process within its memory from then on. Call it before the heap grows.
+// Only the first call has an effect.
+func Tune(memory Memory) {
+	tuning.Do(func() {
+		tuneSystem()
+		go memory.adjustCollector()
+	})
 }

@@ -80,11 +80,19 @@ type ReadRange struct {
 	// IgnoresLocks reads as if the transactions that still lock keys at the stamp had aborted. The result is exact only if
 	// it has no LockedKeys.
 	IgnoresLocks bool
+	// CanSkip lets Store.Read leave this range unread once its other results have MinBytesBeforeSkip. A caller that
+	// does not know the sizes of many values can so bound its memory.
+	CanSkip bool
 }
+
+// MinBytesBeforeSkip is the size of a full reply of a region, after which the other ranges need another round trip anyway.
+const MinBytesBeforeSkip = 1 << 20
 
 // ReadResult holds pairs in scan order.
 type ReadResult struct {
 	Pairs []Pair
+	// IsSkipped means that the range was not read; see ReadRange.CanSkip.
+	IsSkipped bool
 	// ResumeKey is nil if the whole span was read. Otherwise the scan stopped early, at Limit, a
 	// size bound or a region boundary, and Pairs is complete for [Span.Start, ResumeKey), or for
 	// [ResumeKey, Span.End) in reverse. That part is never an empty range.

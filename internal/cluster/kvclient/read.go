@@ -32,6 +32,7 @@ type reader struct {
 	inFlight      []*regionRead
 	retryTime     time.Duration
 	lastProblem   string
+	resultBytes   int
 }
 
 // regionRead is one Read message.
@@ -58,6 +59,9 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 		if err := r.collectAnswers(); err != nil {
 			return nil, err
 		}
+		if r.resultBytes >= kv.MinBytesBeforeSkip {
+			r.skipUnsentRanges()
+		}
 		if len(r.unsentIndexes) == 0 && len(r.inFlight) == 0 {
 			return r.results, nil
 		}
@@ -65,6 +69,13 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 			return nil, r.newTimeoutError(r.describeDelay())
 		}
 	}
+}
+
+func (r *reader) skipUnsentRanges() {
+	r.unsentIndexes = slices.DeleteFunc(r.unsentIndexes, func(index int) bool {
+		r.results[index].IsSkipped = r.ranges[index].CanSkip
+		return r.ranges[index].CanSkip
+	})
 }
 
 // hasKeys reports whether span contains a valid key.
@@ -153,6 +164,7 @@ func (r *reader) collectAnswers() error {
 		answeredCount := min(len(results), len(read.indexes))
 		for resultIndex, index := range read.indexes[:answeredCount] {
 			r.results[index] = convertResult(results[resultIndex], r.ranges[index], read.route.Region)
+			r.resultBytes += len(results[resultIndex].Pairs)
 		}
 		r.unsentIndexes = append(r.unsentIndexes, read.indexes[answeredCount:]...)
 		read.abandon()

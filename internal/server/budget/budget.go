@@ -7,11 +7,9 @@
 package budget
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/readset/readset/internal/base/batch"
@@ -22,6 +20,8 @@ import (
 const (
 	// MinLimitBytes is the smallest Budget that has room to read a message of the largest size.
 	MinLimitBytes = 256 << 20
+	// DefaultLimitBytes is the Budget of a server that is not started by a command.
+	DefaultLimitBytes = 4 << 30
 	// maxAccountBytes bounds the new work of one connection.
 	maxAccountBytes = 512 << 20
 	// accountBytes is the memory of an idle connection.
@@ -73,16 +73,6 @@ type caller struct {
 // New returns a Budget of limitBytes.
 func New(limitBytes int) *Budget {
 	return &Budget{limitBytes: int64(limitBytes), callers: map[CallerKey]*caller{}}
-}
-
-// GetDefaultLimitBytes returns a quarter of the memory of the process's control group, or else of the
-// machine. The heap grows to three times its live data between collections.
-func GetDefaultLimitBytes() (int, error) {
-	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	if err != nil {
-		return 0, fmt.Errorf("get the size of the machine's memory: %w", err)
-	}
-	return max(int(totalBytes/4), MinLimitBytes), nil
 }
 
 // GetLimitBytes returns the argument of New.

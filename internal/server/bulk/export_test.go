@@ -97,11 +97,12 @@ func TestExportIncludesATransactionThatAnyRegionHasCommitted(t *testing.T) {
 	send, _ := startAccounts(t, store)
 	store.isLocked.Store(true)
 	var output bytes.Buffer
-	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	exporter := transfer.Exporter{Send: send, IsSalvage: true, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
 	_, err := exporter.Export(t.Context(), nil)
 	require.ErrorContains(t, err, "was decided during the export")
 
 	output.Reset()
+	exporter.IsSalvage = false
 	summary, err := exporter.Export(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, original+original, output.String())

@@ -32,11 +32,13 @@ const DefaultMaxBytes = 1 << 30
 
 // Config holds the dependencies of a Cache. Registerer and Logger may be nil.
 type Config struct {
-	Host       host.Host
-	Store      kv.Store
-	MaxBytes   int
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	Host     host.Host
+	Store    kv.Store
+	MaxBytes int
+	// RunMemoryBytes bounds the rows that the runs in progress hold, beside those of one run.
+	RunMemoryBytes int
+	Registerer     prometheus.Registerer
+	Logger         *slog.Logger
 }
 
 // Cache is safe for concurrent use.
@@ -53,6 +55,7 @@ type Cache struct {
 	listener    atomic.Pointer[Listener]
 	points      pointTable
 	segments    *segmentTree
+	runMemory   runMemory
 
 	samplerCloseSignal host.Signal
 	earlierFrontier    atomic.Pointer[kv.Frontier] // nil for the first StallDelay
@@ -84,6 +87,7 @@ func New(config Config) *Cache {
 		store:       config.Store,
 		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		maxBytes:    cmp.Or(config.MaxBytes, DefaultMaxBytes),
+		runMemory:   runMemory{limitBytes: cmp.Or(config.RunMemoryBytes, DefaultRunMemoryBytes)},
 		hashSeed:    config.Host.Uint64(),
 		closeSignal: config.Host.NewSignal(),
 		segments:    &segmentTree{},
@@ -122,6 +126,7 @@ func (c *Cache) GetFrontier() kv.Frontier {
 func (c *Cache) View(at kv.Stamp, timeout time.Duration, read func(function.Snapshot) error) error {
 	snapshot := c.NewSnapshot()
 	snapshot.Begin(Options{At: at, Timeout: timeout})
+	defer snapshot.End()
 	err := read(snapshot)
 	return cmp.Or(snapshot.Err(), err)
 }

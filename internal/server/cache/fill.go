@@ -75,17 +75,20 @@ func (s *Snapshot) fetchKeys(keys [][]byte) {
 		s.fetched = map[string][]byte{}
 	}
 	for batch := range slices.Chunk(keys, maxBatchKeyCount) {
-		if deferred, flights := s.fetchBatch(batch, true); len(deferred) > 0 && s.err == nil {
-			s.runBlocking(func() { s.awaitFlights(flights...) })
-			s.fetchBatch(deferred, false)
-		}
-		if s.err != nil {
-			return
+		for canWait := true; len(batch) > 0; canWait = false {
+			var flights []*flight
+			batch, flights = s.fetchBatch(batch, canWait)
+			if s.err != nil || !s.reserveMemory() {
+				return
+			}
+			if len(flights) > 0 {
+				s.runBlocking(func() { s.awaitFlights(flights...) })
+			}
 		}
 	}
 }
 
-// fetchBatch reads the uncached keys in one request. If canWait, it returns instead the keys that
+// fetchBatch reads the uncached keys in one request, and returns those that storage skipped. If canWait, it also defers the keys that
 // other runs are reading, with their flights. Keys whose frontier is behind the snapshot are read
 // but neither shared nor cached: such a read may wait for a lock or a stalled region.
 func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, flights []*flight) {
@@ -105,7 +108,7 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 				continue
 			}
 		}
-		ranges = append(ranges, kv.ReadRange{Span: span})
+		ranges = append(ranges, kv.ReadRange{Span: span, CanSkip: true})
 	}
 	c.mutex.Unlock()
 	if len(ranges) == 0 {
@@ -114,6 +117,10 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 
 	var entries []entry
 	for index, result := range s.readStorage(ranges) {
+		if result.IsSkipped {
+			deferred = append(deferred, ranges[index].Span.Start)
+			continue
+		}
 		fetched := version{key: ranges[index].Span.Start}
 		if len(result.Pairs) > 0 {
 			fetched.value = result.Pairs[0].Value

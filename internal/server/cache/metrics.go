@@ -22,6 +22,9 @@ func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
 		defer c.mutex.Unlock()
 		return float64(c.getMemoryBytes())
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_runs_waiting_for_memory", Help: "Large runs that wait for other runs to end."}, func() float64 {
+		return float64(c.runMemory.countWaiters())
+	})
 	return metrics{
 		fetchSeconds:    stage.NewObserver(registerer, "fetch"),
 		storageReads:    newCounter("readset_storage_reads_total", "Keys and ranges read from storage."),

@@ -72,7 +72,8 @@ type Snapshot struct {
 	cache  *Cache
 	signal host.Signal
 	runState
-	replay replay
+	replay      replay
+	reservation reservation
 
 	readSet ReadSet
 	added   ReadSet // the spans that the replay did not match
@@ -101,15 +102,17 @@ type runState struct {
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
+	reservedBytes                     int // the estimate of its memory up to which the run may continue
 	hasDiscardedFetched               bool
 }
 
 // NewSnapshot returns a snapshot on which Begin has yet to be called.
 func (c *Cache) NewSnapshot() *Snapshot {
-	return &Snapshot{cache: c, signal: c.host.NewSignal()}
+	signal := c.host.NewSignal()
+	return &Snapshot{cache: c, signal: signal, reservation: reservation{signal: signal}}
 }
 
-// Begin starts a run, and invalidates the read set of the last one.
+// Begin starts a run, and invalidates the read set of the last one. The caller must call End.
 func (s *Snapshot) Begin(options Options) {
 	if cap(s.readSet) > maxRetainedBytes {
 		s.readSet, s.added, s.prefetchKeys = nil, nil, nil
@@ -120,6 +123,7 @@ func (s *Snapshot) Begin(options Options) {
 		options:         options,
 		level:           usedByTransaction,
 		deadline:        host.Forever,
+		reservedBytes:   reservationStepBytes,
 		isFullyResolved: s.cache.GetFrontier().GetMinimum() >= options.At.Timestamp,
 	}
 	if options.Timeout != host.Forever {
@@ -132,8 +136,9 @@ func (s *Snapshot) Begin(options Options) {
 	s.predictReads()
 }
 
-// End drops the references to the rows that the run fetched. The read set stays valid.
+// End drops the references to the rows that the run fetched, and its reservation of memory. The read set stays valid.
 func (s *Snapshot) End() {
+	s.cache.runMemory.release(&s.reservation)
 	s.clearPrefetched()
 	clear(s.replay.predictions[:s.replay.count])
 	s.replay.count = 0
@@ -377,7 +382,7 @@ func (s *Snapshot) checkBounds(span kv.Span) bool {
 func (s *Snapshot) countPair(key, value []byte) bool {
 	s.keyCount++
 	s.byteCount += len(key) + len(value)
-	return s.err == nil && (s.keyCount <= maxReadKeyCount && s.byteCount <= maxReadBytes || s.checkLimits())
+	return s.err == nil && (s.keyCount <= maxReadKeyCount && s.byteCount <= maxReadBytes || s.checkLimits()) && s.reserveMemory()
 }
 
 func (s *Snapshot) checkLimits() bool {

@@ -96,6 +96,9 @@ type Gateway struct {
 	idleSockets idleSockets
 	metrics     *metrics
 	routes      *http.ServeMux
+
+	headerMemory, adminMemory *uploadMemory
+
 	files       http.Handler // nil unless HandleFiles was called
 	thrownLog   function.ThrownLog
 	httpServer  *http.Server
@@ -136,10 +139,11 @@ func New(config Config) *Gateway {
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}
+	g.headerMemory, g.adminMemory = newUploadMemory(config.Memory.GetLimitBytes()), newUploadMemory(config.Memory.GetLimitBytes())
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
 		ConnState:         g.observeConnectionState,
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}

@@ -19,6 +19,8 @@ const maxRawHeaderBytes = 2 * maxHTTPHeaderBytes
 type headerState struct {
 	isAwaited, isTooLarge bool
 	byteCount             int
+	memory                *uploadMemory
+	releaseMemory         func() // nil while the header is small
 }
 
 // readWithinHeaderLimit ends the input at maxRawHeaderBytes of a header, so that no handler runs for it.
@@ -31,6 +33,9 @@ func (s *socket) readWithinHeaderLimit(buffer []byte) (int, error) {
 		header.isTooLarge = true
 		return 0, io.EOF
 	}
+	if err := s.reserveHeaderMemory(); err != nil {
+		return 0, err
+	}
 	count, err := s.Conn.Read(buffer)
 	header.byteCount += count
 	return count, err
@@ -41,8 +46,12 @@ func (s *socket) readWithinHeaderLimit(buffer []byte) (int, error) {
 func (g *Gateway) observeConnectionState(stream net.Conn, state http.ConnState) {
 	s, isIdle := getSocket(stream), state == http.StateNew || state == http.StateIdle
 	g.idleSockets.setIdle(s, isIdle)
+	if s.header.releaseMemory != nil {
+		s.header.releaseMemory()
+		s.header.releaseMemory = nil
+	}
 	if isIdle {
-		s.header = headerState{isAwaited: true}
+		s.header = headerState{isAwaited: true, memory: g.headerMemory}
 	} else if state == http.StateActive {
 		if s.header.isAwaited = false; s.header.isTooLarge {
 			refuseHeader(stream)

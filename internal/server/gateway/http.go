@@ -82,7 +82,7 @@ func (g *Gateway) HandleAdmin(pattern string, handler http.Handler) {
 			WriteError(writer, err, false)
 			return
 		}
-		handler.ServeHTTP(writer, request)
+		g.serveWithinMemory(handler, writer, request)
 	})
 }
 
@@ -256,7 +256,7 @@ func readAll(writer http.ResponseWriter, source io.Reader, maxBytes int64) ([]by
 
 // readJSONBody decodes a request's body into target. The error is a *function.Error.
 func readJSONBody(writer http.ResponseWriter, request *http.Request, memory *budget.Account, target any) error {
-	upload := &chargedReader{source: request.Body, memory: memory}
+	upload := &chargedReader{source: request.Body, memory: memory, byteCount: countHeaderBytes(request)}
 	defer memory.Release(&upload.charge)
 	body, err := readAll(writer, upload, protocol.MaxRequestBytes)
 	if err != nil {

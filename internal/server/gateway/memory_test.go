@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,8 +19,6 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
@@ -286,30 +283,6 @@ func TestEventStreamIsChargedForItsHeader(t *testing.T) {
 	s := startSmallServer(t)
 	s.openEventsAt("/v1/subscribe?function=keys:get", "Cookie", strings.Repeat("x", paddingBytes))()
 	require.Greater(t, s.config.Memory.GetUsedBytes(), paddingBytes)
-}
-
-func TestKnownIssueMemoryOfARunIsNotCharged(t *testing.T) {
-	s := startSmallServer(t)
-	const rowCount = 8
-	for index := range rowCount {
-		s.write(fmt.Sprint(index), formatLargeValue(index))
-	}
-	var chargedBytes atomic.Int64
-	s.catalog.SetProgram(0, functiontest.Program{"keys:readAll": {Body: func(call *function.Call) (function.Outcome, error) {
-		for index := range rowCount {
-			if _, err := call.Snapshot.Get(getStorageKey(fmt.Sprint(index))); err != nil {
-				return function.Outcome{}, err
-			}
-		}
-		chargedBytes.Store(int64(s.config.Memory.GetUsedBytes()))
-		return function.Outcome{Value: []byte("null")}, nil
-	}}})
-	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:readAll"}`).status)
-	var violation error
-	if chargedBytes.Load() < rowCount*testValueBytes {
-		violation = fmt.Errorf("a run that has read %d bytes is charged %d", rowCount*testValueBytes, chargedBytes.Load())
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // dialWithSubscriptions returns the flow of the new work of another anonymous connection, which has subscriptionCount open.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,14 @@ var defaultLimits = quickjs.Limits{
 	Budget:      &quickjs.MemoryBudget{LimitBytes: 2 << 30},
 	StackDepth:  4096,
 	RunTime:     5 * time.Second,
+}
+
+var heapBudgetSetting sync.Once
+
+// SetHeapBudget sets the memory that the large heaps of this process share, but to no less than the limit of one run.
+// Call it before Load. Only the first call has an effect.
+func SetHeapBudget(limitBytes int64) {
+	heapBudgetSetting.Do(func() { defaultLimits.Budget.LimitBytes = max(limitBytes, int64(defaultLimits.MemoryBytes)) })
 }
 
 // maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.

@@ -12,12 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
-	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/typescript"
 )
 
 // serverFlags configure a subscription server.
@@ -25,7 +24,7 @@ type serverFlags struct {
 	config                        server.Config
 	adminTokenFile, jwtSecretFile string
 	certificateFile, keyFile      string
-	cacheSize, clientMemory       byteSize
+	memory                        memoryFlags
 }
 
 func (f *serverFlags) register(command *cobra.Command) {
@@ -42,22 +41,21 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
 		"longest silence toward a client, which moves to another server shortly after it; shorter costs more CPU per idle connection")
-	f.cacheSize = 1 << 30
-	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
-	flags.Var(&f.clientMemory, "client-memory", "memory for the requests, results and buffers of clients (default: a quarter of the machine's or container's)")
+	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
+	flags.Var(&f.memory.clients, "client-memory", "memory for the requests, results and buffers of clients (default: a third of --memory without the cache)")
 }
 
-// loadConfig reads the files that the flags name. The caller sets Store.
+// loadConfig reads the files that the flags name, and applies the memory budget to the process. The caller sets Store.
 func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
 	config = f.config
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
 	if config.HeartbeatInterval < gateway.MinHeartbeatInterval {
 		return config, fmt.Errorf("--heartbeat-interval must be at least %v, got %v", gateway.MinHeartbeatInterval, config.HeartbeatInterval)
 	}
-	if minimum := byteSize(budget.MinLimitBytes); f.clientMemory != 0 && f.clientMemory < minimum {
-		return config, fmt.Errorf("--client-memory must be at least %v, got %v", &minimum, &f.clientMemory)
+	if err := f.memory.resolveForServer(); err != nil {
+		return config, err
 	}
-	config.CacheBytes, config.ClientMemoryBytes = int(f.cacheSize), int(f.clientMemory)
+	config.CacheBytes, config.ClientMemoryBytes, config.RunMemoryBytes = int(f.memory.cache), int(f.memory.clients), int(f.memory.runs)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)
 	}
@@ -74,6 +72,8 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 		}
 		config.TLSConfig = &tls.Config{GetCertificate: certificate.GetCurrent}
 	}
+	f.memory.tuneProcess(0, config.Registry)
+	typescript.SetHeapBudget(int64(f.memory.runs))
 	return config, nil
 }
 
@@ -110,7 +110,6 @@ func newServerCommand(options Options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			process.Tune()
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
 				return err

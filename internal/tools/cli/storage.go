@@ -15,12 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/cluster/certs"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/storage/daemon"
-	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/placement"
 )
 
@@ -29,7 +27,7 @@ type storageCommand struct {
 	storageFlags
 	node           daemon.Options
 	advertised     string
-	cacheSize      byteSize
+	memory         memoryFlags
 	regionSize     byteSize
 	snapshotRate   byteSize
 	httpAddress    string
@@ -53,8 +51,7 @@ func newStorageCommand() *cobra.Command {
 	flags.StringVar(&s.node.ListenAddress, "listen", defaultStorageAddress, "host:port for other nodes; beyond loopback it needs --certs-dir")
 	flags.StringVar(&s.advertised, "advertise", "", "host:port at which other nodes reach this one (default: --listen)")
 	flags.StringVar(&s.node.Zone, "zone", "", "failure domain; the replicas of a region go to different zones")
-	s.cacheSize = engine.DefaultBlockCacheBytes
-	flags.Var(&s.cacheSize, "cache-size", "size of the block cache")
+	s.memory.register(command, "size of the block cache (default: 256 MiB, or a quarter of a smaller --memory)")
 	flags.Var(&s.regionSize, "max-region-size", "size above which a region splits (default 512 MiB)")
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
@@ -68,7 +65,9 @@ func newStorageCommand() *cobra.Command {
 }
 
 func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err error) {
-	process.Tune()
+	if err := s.memory.resolveForStorage(); err != nil {
+		return err
+	}
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
 	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 {
@@ -78,11 +77,12 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 		return fmt.Errorf("--max-cluster-version is %d; this binary supports versions %d to %d", version, clusterversion.Initial, clusterversion.Latest)
 	}
 	registry := newProcessRegistry()
+	s.memory.tuneProcess(s.memory.cache, registry)
 	if s.node.Network, err = s.getTransportOptions(registry); err != nil {
 		return err
 	}
 	s.node.Network.Address, s.node.JoinAddresses = s.advertised, s.joinAddresses
-	s.node.BlockCacheBytes, s.node.Logger = int64(s.cacheSize), logger
+	s.node.BlockCacheBytes, s.node.Logger = int64(s.memory.cache), logger
 	node, err := daemon.Start(s.node)
 	if err != nil {
 		return err

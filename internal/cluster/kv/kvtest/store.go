@@ -112,12 +112,20 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 	}
 	s.readCount += len(ranges)
 	results := make([]kv.ReadResult, len(ranges))
+	resultBytes := 0
 	for index, readRange := range ranges {
+		if readRange.CanSkip && resultBytes >= kv.MinBytesBeforeSkip {
+			results[index].IsSkipped = true
+			continue
+		}
 		clipped := s.feed.clipRange(readRange)
 		if results[index] = s.readRange(at.Timestamp, clipped); results[index].ResumeKey == nil && !bytes.Equal(clipped.Span.End, readRange.Span.End) {
 			results[index].ResumeKey = clipped.Span.End
 		}
 		results[index].LockedKeys = s.feed.listIgnoredLocks(clipped, results[index].ResumeKey)
+		for _, pair := range results[index].Pairs {
+			resultBytes += len(pair.Key) + len(pair.Value)
+		}
 	}
 	return results, nil
 }

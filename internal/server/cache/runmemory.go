@@ -1,0 +1,162 @@
+package cache
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// DefaultRunMemoryBytes is the memory of runs when Config.RunMemoryBytes is 0.
+	DefaultRunMemoryBytes = 1 << 30
+	// reservationStepBytes is what a run may hold without a reservation, and what it reserves beyond its need.
+	reservationStepBytes = 512 << 10
+	// readCopyCount counts a row as stored, and as decoded for the function.
+	readCopyCount = 2
+	// pairOverheadBytes is the size of a decoded row's headers, and of its entry in the read set.
+	pairOverheadBytes = 64
+)
+
+// runMemory bounds the rows that all runs in progress hold. A run learns its size only as it reads, so it reserves in steps.
+//
+// A step is granted if the run then holds no more than remains free, so large runs leave room for smaller runs. Any other step waits.
+// All runs may be waiting, so the oldest waiter becomes the exempt run, which continues up to the limits of one run. No run is restarted,
+// and together they hold at most limitBytes and one run. See journal/memory-budget.md.
+type runMemory struct {
+	limitBytes int
+
+	mutex     sync.Mutex
+	usedBytes int // without the exempt run
+	exempt    *reservation
+	waiters   []*reservation // oldest first
+	runCount  uint64
+}
+
+// reservation is the part of runMemory that one run holds. runMemory.mutex guards its writes.
+type reservation struct {
+	signal         host.Signal
+	sequence       uint64 // orders runs by their first step; 0 before it
+	heldBytes      int
+	requestedBytes int
+	isWaiting      atomic.Bool
+}
+
+// request starts to raise r to totalBytes. r.isWaiting is true until that is granted, which notifies r.signal.
+func (m *runMemory) request(r *reservation, totalBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setRequest(r, totalBytes)
+	if m.tryGrant(r, true) {
+		return
+	}
+	r.isWaiting.Store(true)
+	index := len(m.waiters)
+	for index > 0 && m.waiters[index-1].sequence > r.sequence {
+		index--
+	}
+	m.waiters = slices.Insert(m.waiters, index, r)
+}
+
+// tryExtend raises r to totalBytes if that needs neither a wait nor a new exemption.
+func (m *runMemory) tryExtend(r *reservation, totalBytes int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setRequest(r, totalBytes)
+	return m.tryGrant(r, false)
+}
+
+func (m *runMemory) setRequest(r *reservation, totalBytes int) {
+	if r.sequence == 0 {
+		m.runCount++
+		r.sequence = m.runCount
+	}
+	r.requestedBytes = totalBytes
+}
+
+func (m *runMemory) tryGrant(r *reservation, canExempt bool) bool {
+	switch usedBytes := m.usedBytes - r.heldBytes + r.requestedBytes; {
+	case m.exempt == r:
+	case r.requestedBytes <= m.limitBytes-usedBytes:
+		m.usedBytes, r.heldBytes = usedBytes, r.requestedBytes
+	case canExempt && m.exempt == nil:
+		m.exempt, m.usedBytes, r.heldBytes = r, m.usedBytes-r.heldBytes, 0
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *runMemory) grantWaiters() {
+	m.waiters = slices.DeleteFunc(m.waiters, func(waiter *reservation) bool {
+		if !m.tryGrant(waiter, true) {
+			return false
+		}
+		waiter.isWaiting.Store(false)
+		waiter.signal.Notify()
+		return true
+	})
+}
+
+// release also withdraws a request that waits.
+func (m *runMemory) release(r *reservation) {
+	if r.sequence == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waiters = slices.DeleteFunc(m.waiters, func(waiter *reservation) bool { return waiter == r })
+	if m.exempt == r {
+		m.exempt = nil
+	}
+	m.usedBytes -= r.heldBytes
+	r.sequence, r.heldBytes = 0, 0
+	r.isWaiting.Store(false)
+	m.grantWaiters()
+}
+
+func (m *runMemory) countWaiters() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.waiters)
+}
+
+// estimateMemoryBytes assumes that the function keeps every row that it has read.
+func (s *Snapshot) estimateMemoryBytes() int {
+	return s.fetchedBytes + readCopyCount*s.byteCount + pairOverheadBytes*s.keyCount
+}
+
+// reserveMemory reports whether the run has reserved what it holds. Otherwise it has failed the snapshot.
+func (s *Snapshot) reserveMemory() bool {
+	return s.estimateMemoryBytes() <= s.reservedBytes || s.extendReservation()
+}
+
+func (s *Snapshot) extendReservation() bool {
+	totalBytes := s.estimateMemoryBytes() + reservationStepBytes
+	if !s.cache.runMemory.tryExtend(&s.reservation, totalBytes) {
+		// A run becomes exempt only after BeginBlocking, which may wait for an admission that the other waiters hold.
+		s.runBlocking(func() { s.awaitMemory(totalBytes) })
+	}
+	s.reservedBytes = totalBytes
+	return s.err == nil
+}
+
+func (s *Snapshot) awaitMemory(totalBytes int) {
+	c := s.cache
+	startTime := c.host.Now()
+	c.runMemory.request(&s.reservation, totalBytes)
+	for s.reservation.isWaiting.Load() && c.host.Now() < s.deadline {
+		s.signal.Wait(max(0, s.deadline-c.host.Now()))
+	}
+	waitTime := c.host.Now() - startTime
+	if s.reservation.isWaiting.Load() {
+		s.err = function.NewError(errorcode.Overloaded, "the function waited %v for memory that other large runs are using", waitTime.Round(time.Millisecond))
+	} else if s.options.IsQuery && s.deadline != host.Forever {
+		// A query that gets its turn just before its deadline would fail at its next storage read, and so would each query after it.
+		s.deadline += waitTime
+	}
+}

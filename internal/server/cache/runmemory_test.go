@@ -1,0 +1,105 @@
+package cache
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const largeRowBytes, largeRowCount, testRunMemoryBytes = 128 << 10, 64, 8 << 20
+
+func runWithLargeRows(t *testing.T, test func(t *testing.T, c *Cache, at kv.Stamp)) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		c.runMemory.limitBytes = testRunMemoryBytes
+		test(t, c, writeRows(store, 0, largeRowCount, strings.Repeat("x", largeRowBytes)))
+		require.Zero(t, c.runMemory.usedBytes)
+		require.Nil(t, c.runMemory.exempt)
+		require.Empty(t, c.runMemory.waiters)
+	})
+}
+
+func scanLargeRows(snapshot function.Snapshot, rowCount int, onRow func()) error {
+	return snapshot.Scan(kv.Span{Start: formatKey(0), End: formatKey(rowCount)}, false, rowCount, func(_, _ []byte) bool {
+		onRow()
+		return true
+	})
+}
+
+func TestLargeRunsAllFinishWithinTheirMemory(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		const runCount = 20
+		const maxHeldBytes = (testRunMemoryBytes+runCount*reservationStepBytes)/readCopyCount + largeRowCount*largeRowBytes
+		var heldBytes atomic.Int64
+		var runs sync.WaitGroup
+		for range runCount {
+			runs.Go(func() {
+				assert.NoError(t, c.View(at, time.Minute, func(snapshot function.Snapshot) error {
+					defer heldBytes.Add(-largeRowCount * largeRowBytes)
+					return scanLargeRows(snapshot, largeRowCount, func() {
+						assert.LessOrEqual(t, heldBytes.Add(largeRowBytes), int64(maxHeldBytes))
+						time.Sleep(time.Millisecond)
+					})
+				}))
+			})
+		}
+		runs.Wait()
+	})
+}
+
+func TestOnlyALargeRunWaitsBehindAnother(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		readAndSleep := func(rowCount int, duration time.Duration) error {
+			return c.View(at, time.Second, func(snapshot function.Snapshot) error {
+				defer time.Sleep(duration)
+				return scanLargeRows(snapshot, rowCount, func() {})
+			})
+		}
+		var runs sync.WaitGroup
+		runs.Go(func() { assert.NoError(t, readAndSleep(largeRowCount, 5*time.Second)) })
+		time.Sleep(500 * time.Millisecond)
+		runs.Go(func() {
+			assert.ErrorContains(t, readAndSleep(largeRowCount, 0), "memory that other large runs are using")
+		})
+		time.Sleep(500 * time.Millisecond)
+		synctest.Wait()
+		require.NoError(t, readAndSleep(4, 0))
+		require.Equal(t, 1, c.runMemory.countWaiters())
+		runs.Wait()
+	})
+}
+
+func TestPrefetchReservesMemoryAsItsRowsArrive(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		other := &c.NewSnapshot().reservation
+		c.runMemory.request(other, testRunMemoryBytes)
+		var keys [][]byte
+		for index := range largeRowCount {
+			keys = append(keys, formatKey(index))
+		}
+		snapshot := c.NewSnapshot()
+		snapshot.Begin(Options{At: at, Timeout: time.Second})
+		require.ErrorContains(t, snapshot.Prefetch(keys), "memory")
+		require.LessOrEqual(t, snapshot.fetchedBytes, testRunMemoryBytes/2+kv.MinBytesBeforeSkip+largeRowBytes)
+		snapshot.End()
+
+		c.runMemory.release(other)
+		snapshot.Begin(Options{At: at, Timeout: time.Second})
+		defer snapshot.End()
+		require.NoError(t, snapshot.Prefetch(keys))
+		for _, key := range keys {
+			value, err := snapshot.Get(key)
+			require.NoError(t, err)
+			require.Equal(t, largeRowBytes, len(value))
+		}
+	})
+}
