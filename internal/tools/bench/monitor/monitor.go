@@ -24,6 +24,8 @@ const (
 	runMetric          = "readset_query_runs_total"
 	firstRunMetric     = "readset_query_first_runs_total"
 	readMetric         = "readset_storage_reads_total"
+	singleRegionMetric = "readset_kv_single_region_commits_total"
+	multiRegionMetric  = "readset_kv_multi_region_commits_total"
 	subscriptionMetric = "readset_subscriptions"
 	diskMetric         = "readset_storage_disk_bytes"
 	tableMetric        = "readset_storage_table_bytes"
@@ -44,9 +46,10 @@ type Tier struct {
 
 // Usage describes the cluster at one time. A node that does not answer counts with its last values.
 type Usage struct {
-	Storage, Servers     Tier
-	Reruns, StorageReads float64 // since the servers started, across restarts
-	DistinctIntervals    float64
+	Storage, Servers                        Tier
+	Reruns, StorageReads                    float64 // since the servers started, across restarts
+	SingleRegionCommits, MultiRegionCommits float64 // likewise
+	DistinctIntervals                       float64
 	// DiskBytes is the size of all stores, and RequestBytes that of the request records in them.
 	DiskBytes, RequestBytes float64
 	NodeCPUSeconds          map[Endpoint]float64
@@ -119,6 +122,8 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		tier.PeakResidentBytes = max(tier.PeakResidentBytes, tier.ResidentBytes)
 		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]
 		usage.StorageReads += state.totals[readMetric]
+		usage.SingleRegionCommits += state.totals[singleRegionMetric]
+		usage.MultiRegionCommits += state.totals[multiRegionMetric]
 		usage.DiskBytes += state.values[diskMetric]
 		usage.RequestBytes += state.values[tableMetric+"/requests"]
 		usage.DistinctIntervals += state.values[intervalMetric]
@@ -142,7 +147,7 @@ func (m *Monitor) FindBusiestServer() (url string) {
 
 func (n *node) update(values map[string]float64) {
 	hasRestarted := values[cpuMetric] < n.values[cpuMetric]
-	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, readMetric} {
+	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, readMetric, singleRegionMetric, multiRegionMetric} {
 		n.totals[counter] += values[counter]
 		if !hasRestarted {
 			n.totals[counter] -= n.values[counter]

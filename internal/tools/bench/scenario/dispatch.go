@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/tools/bench/checker"
 	"github.com/readset/readset/internal/tools/bench/generator"
 	"github.com/readset/readset/internal/tools/bench/history"
+	"github.com/readset/readset/internal/tools/bench/monitor"
 	"github.com/readset/readset/internal/tools/bench/testbed"
 )
 
@@ -55,7 +56,9 @@ type DispatchReport struct {
 	RerunsPerSecond         float64 `json:"rerunsPerSecond"`
 	RerunsPerCommit         float64 `json:"rerunsPerCommit"`
 	StorageReadsPerSecond   float64 `json:"storageReadsPerSecond"`
-	RefusalCount            int64   `json:"refusalCount"` // attempts that had to be retried
+	// OneParticipantShare is the fraction of the storage transactions that committed in a single region.
+	OneParticipantShare float64 `json:"oneParticipantShare"`
+	RefusalCount        int64   `json:"refusalCount"` // attempts that had to be retried
 
 	ServerCPUCores             float64 `json:"serverCpuCores"` // both tiers
 	StorageCPUCores            float64 `json:"storageCpuCores"`
@@ -159,6 +162,7 @@ func (r *run) makeDispatchReport(findings *checker.Findings, measured period) *D
 		RerunsPerSecond:         divide(reruns, seconds),
 		RerunsPerCommit:         divide(reruns, statistics.Commits),
 		StorageReadsPerSecond:   divide(after.usage.StorageReads-before.usage.StorageReads, seconds),
+		OneParticipantShare:     computeOneParticipantShare(before.usage, after.usage),
 		RefusalCount:            after.totals.Retries - before.totals.Retries,
 
 		ServerCPUCores:             divide(storageCPU+serverCPU, seconds),
@@ -203,12 +207,17 @@ func (r *DispatchReport) WriteText(output io.Writer) {
 		writeRow("generator lag", r.GeneratorLag)
 	})
 	printLine(output, "\n%d subscriptions, %d intervals (%d distinct)", r.SubscriptionCount, r.IntervalCount, r.DistinctIntervalCount)
-	printLine(output, "per second: %.0f commits, %.0f pushes of %.0f bytes, %.0f re-runs, %.0f storage reads",
-		r.CommitsPerSecond, r.PushesPerSecond, r.BytesPerPush, r.RerunsPerSecond, r.StorageReadsPerSecond)
+	printLine(output, "per second: %.0f commits, %.0f pushes of %.0f bytes, %.0f re-runs, %.0f storage reads; %.1f%% of commits have one participant",
+		r.CommitsPerSecond, r.PushesPerSecond, r.BytesPerPush, r.RerunsPerSecond, r.StorageReadsPerSecond, 100*r.OneParticipantShare)
 	printLine(output, "per commit: %.1f changed results, %.1f re-runs; %d refusals and %d late updates in %.0f s",
 		r.ChangedResultsPerCommit, r.RerunsPerCommit, r.RefusalCount, r.LateUpdateCount, r.Seconds)
 	printLine(output, "cores: %.2f storage, %.2f subscription servers, %.2f generator; %.0f subscriptions per server core",
 		r.StorageCPUCores, r.SubscriptionServerCPUCores, r.GeneratorCPUCores, r.SubscriptionsPerCore)
 	printLine(output, "peak memory: %d MiB storage, %d MiB subscription servers", r.StoragePeakMemory, r.ServerPeakMemory)
 	r.Verdict.writeText(output)
+}
+
+func computeOneParticipantShare(before, after monitor.Usage) float64 {
+	singleCount := after.SingleRegionCommits - before.SingleRegionCommits
+	return divide(singleCount, singleCount+after.MultiRegionCommits-before.MultiRegionCommits)
 }
