@@ -1,4 +1,4 @@
-.PHONY: build generate generate-protobuf test test-go test-race test-typescript test-alternatives test-alerts test-upgrade lint
+.PHONY: build generate generate-protobuf check-generated test test-quick test-go test-race test-typescript test-alternatives test-alerts test-upgrade lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
@@ -19,9 +19,12 @@ generate-protobuf: bin/buf
 test: node_modules/.package-lock.json test-go test-typescript
 
 # The property tests draw new cases with another RAPID_SEED, and random ones with 0.
-test-go test-race: export RAPID_SEED ?= 1
+test-go test-quick test-race: export RAPID_SEED ?= 1
 test-go:
 	go test -timeout 30m ./...
+
+test-quick:
+	go test $$(go list ./... | grep -vE '/internal/(testing/|storage$$|server/(gateway|typescript)$$)|/cmd/|/client$$')
 
 # The models and the simulation have no data races to find: they order all their tasks. The skipped tests count
 # allocations, or need much of a timeout for TypeScript, which is about 30 times slower under the detector.
@@ -54,7 +57,12 @@ bin/readset-$(PREVIOUS_RELEASE):
 test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yml
 
-lint: bin/golangci-lint node_modules/.package-lock.json
+# The TypeScript tests check the embedded bundles.
+check-generated:
+	before=$$(cat internal/*/*/*.pb.go | cksum) && $(MAKE) generate-protobuf && [ "$$before" = "$$(cat internal/*/*/*.pb.go | cksum)" ] || \
+		{ echo 'the protobuf code was out of date: commit the result of "make generate"'; exit 1; }
+
+lint: check-generated bin/golangci-lint node_modules/.package-lock.json
 	bin/golangci-lint run
 	cd bench/alternatives && ../../bin/golangci-lint run
 	npm run lint
