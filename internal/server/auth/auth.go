@@ -41,7 +41,7 @@ type Config struct {
 	// found from Issuer by OpenID Connect discovery.
 	JWKSURL string
 	// Issuer and Audience are the required iss and aud claims. A provider needs both, because it
-	// signs tokens for other applications too.
+	// signs tokens for other applications too. Commas separate alternatives in Audience.
 	Issuer, Audience string
 	// IsIdentityRequired refuses anonymous callers.
 	IsIdentityRequired bool
@@ -84,7 +84,7 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 			return nil, err
 		}
 		a.verifyToken = a.keys.verifyToken
-		algorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+		algorithms = append([]string{"ES256", "ES384", "ES512", "EdDSA"}, rsaAlgorithms...)
 	case config.JWKSURL != "":
 		return nil, errors.New("set either a JWT secret or a JWKS URL, not both")
 	case len(config.JWTSecret) < minJWTSecretBytes:
@@ -95,14 +95,9 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 		}
 		algorithms = []string{"HS256", "HS384", "HS512"}
 	}
-	options := []jwt.ParserOption{
-		jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithJSONNumber(), jwt.WithIssuer(config.Issuer),
-		jwt.WithLeeway(notBeforeLeeway),
-	}
-	if config.Audience != "" {
-		options = append(options, jwt.WithAudience(config.Audience))
-	}
-	a.parser = jwt.NewParser(options...)
+	a.parser = jwt.NewParser(
+		jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithJSONNumber(), jwt.WithLeeway(notBeforeLeeway),
+	)
 	return a, nil
 }
 
@@ -138,6 +133,10 @@ func (a *Authenticator) Authenticate(token string) (Principal, error) {
 		return Principal{}, errKeysUnavailable
 	} else if err != nil {
 		return Principal{}, newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ": "))
+	}
+	normalizeIssuer(claims, a.config.Issuer)
+	if err := cmp.Or(a.config.checkIssuer(claims), a.config.checkAudience(claims)); err != nil {
+		return Principal{}, err
 	}
 	return newPrincipal(claims)
 }
@@ -181,6 +180,7 @@ func IsExpiredTokenOf(token string, principal Principal) bool {
 	if _, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(token, claims); err != nil {
 		return false
 	}
+	normalizeIssuer(claims, strings.Trim(principal.Identity["iss"], `"`))
 	for _, name := range []string{"iss", "sub"} {
 		if encoded, err := json.Marshal(claims[name]); err != nil || string(encoded) != cmp.Or(principal.Identity[name], "null") {
 			return false

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
@@ -33,12 +32,11 @@ var errKeysUnavailable = function.NewError(errorcode.Unavailable, "this server c
 type keySet struct {
 	fetchKeys func(context.Context) ([]json.RawMessage, error)
 	logger    *slog.Logger
-	storage   *jwkset.MemoryJWKSet
-	finder    keyfunc.Keyfunc
 	requests  chan struct{} // asks for nextFetch to start
 
 	mutex     sync.Mutex
-	hasKeys   bool
+	keys      []providerKey
+	hasKeys   bool      // one of keys is usable
 	lastFetch *keyFetch // has started
 	nextFetch *keyFetch // has not started
 }
@@ -50,17 +48,13 @@ type keyFetch struct {
 }
 
 // newKeySet makes the first attempt to fetch the keys, and later ones until ctx ends.
-func newKeySet(ctx context.Context, fetchKeys func(context.Context) ([]json.RawMessage, error), logger *slog.Logger) (*keySet, error) {
+func newKeySet(ctx context.Context, fetchKeys func(context.Context) ([]json.RawMessage, error), logger *slog.Logger) *keySet {
 	s := &keySet{
-		fetchKeys: fetchKeys, logger: logger, storage: jwkset.NewMemoryStorage(),
+		fetchKeys: fetchKeys, logger: logger,
 		requests: make(chan struct{}, 1), nextFetch: &keyFetch{done: make(chan struct{})},
 	}
-	var err error
-	if s.finder, err = keyfunc.New(keyfunc.Options{Storage: s.storage}); err != nil {
-		return nil, err
-	}
 	go s.refreshPeriodically(ctx, s.refreshKeys(ctx))
-	return s, nil
+	return s
 }
 
 func (s *keySet) refreshPeriodically(ctx context.Context, isCurrent bool) {
@@ -93,7 +87,7 @@ func (s *keySet) refreshKeys(ctx context.Context) bool {
 	defer close(fetch.done)
 	var encodedKeys []json.RawMessage
 	if encodedKeys, fetch.err = s.fetchKeys(ctx); fetch.err == nil {
-		fetch.err = s.replaceKeys(ctx, encodedKeys)
+		fetch.err = s.replaceKeys(encodedKeys)
 	}
 	if fetch.err != nil {
 		s.logger.Warn("cannot refresh the identity provider's keys", "error", fetch.err)
@@ -102,22 +96,18 @@ func (s *keySet) refreshKeys(ctx context.Context) bool {
 }
 
 // replaceKeys withdraws the previous keys even if none of the new ones is usable.
-func (s *keySet) replaceKeys(ctx context.Context, encodedKeys []json.RawMessage) error {
-	var keys []jwkset.JWK
+func (s *keySet) replaceKeys(encodedKeys []json.RawMessage) error {
+	keys := make([]providerKey, len(encodedKeys))
 	for index, encoded := range encodedKeys {
-		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err != nil {
-			s.logger.Warn("ignoring a key of the identity provider", "index", index, "error", err)
-		} else if key.Marshal().USE != jwkset.UseEnc {
-			keys = append(keys, key)
+		keys[index] = parseKey(encoded)
+		if keys[index].err != nil {
+			s.logger.Warn("ignoring a key of the identity provider", "index", index, "kid", keys[index].id, "error", keys[index].err)
 		}
-	}
-	if err := s.storage.KeyReplaceAll(ctx, keys); err != nil {
-		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasKeys = len(keys) > 0; !s.hasKeys {
+	s.keys, s.hasKeys = keys, slices.ContainsFunc(keys, func(key providerKey) bool { return key.err == nil })
+	if !s.hasKeys {
 		return fmt.Errorf("none of the %d keys can verify a signature", len(encodedKeys))
 	}
 	return nil
@@ -172,23 +162,28 @@ func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
 	return errKeysUnavailable
 }
 
-// findKeys is a jwt.Keyfunc. The library's would return only the first of the keys that share an id, as during a rotation.
+// findKeys is a jwt.Keyfunc. Several keys may share an id, as during a rotation, and a token or a key may have none.
 func (s *keySet) findKeys(token *jwt.Token) (any, error) {
-	keyID, hasKeyID := token.Header[jwkset.HeaderKID].(string)
-	if !hasKeyID {
-		return s.finder.Keyfunc(token)
-	}
-	keys, err := s.storage.KeyReadAll(context.Background())
+	keyID, _ := token.Header["kid"].(string)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var found jwt.VerificationKeySet
-	for _, key := range keys {
-		if fields := key.Marshal(); fields.KID == keyID && (fields.ALG == "" || fields.ALG.String() == token.Method.Alg()) {
-			found.Keys = append(found.Keys, key.Key())
+	var keyErr error
+	for _, key := range s.keys {
+		if (key.id == keyID || key.id == "" || keyID == "") && slices.Contains(key.algorithms, token.Method.Alg()) {
+			found.Keys = append(found.Keys, key.public)
+		} else if key.id == keyID {
+			keyErr = key.err
 		}
 	}
-	if err == nil && found.Keys == nil {
-		err = fmt.Errorf("%w for its kid and alg", jwkset.ErrKeyNotFound)
+	switch {
+	case found.Keys != nil:
+		return found, nil
+	case keyErr != nil:
+		return nil, fmt.Errorf("the identity provider's key %.100q is unusable: %w", keyID, keyErr)
+	default:
+		return nil, fmt.Errorf("the identity provider has no key with kid %.100q for alg %s", keyID, token.Method.Alg())
 	}
-	return found, err
 }
 
 func isKeyMismatch(err error) bool {

@@ -53,7 +53,7 @@ func runProviderFixture(t *testing.T, firstKeys []string, test func(t *testing.T
 		if firstKeys != nil {
 			f.publishKeys(firstKeys...)
 		}
-		keys, err := newKeySet(ctx, func(context.Context) ([]json.RawMessage, error) {
+		keys := newKeySet(ctx, func(context.Context) ([]json.RawMessage, error) {
 			f.fetchCount.Add(1)
 			time.Sleep(time.Duration(f.fetchDelay.Load()))
 			if published := f.keys.Load(); published != nil {
@@ -61,7 +61,6 @@ func runProviderFixture(t *testing.T, firstKeys []string, test func(t *testing.T
 			}
 			return nil, errors.New("the provider is down")
 		}, slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
 		f.authenticator = &Authenticator{parser: jwt.NewParser(), keys: keys, verifyToken: keys.verifyToken}
 		test(t, f)
 	})

@@ -39,7 +39,7 @@ func newProviderKeySet(ctx context.Context, config Config, logger *slog.Logger) 
 			}
 		}
 		return fetchKeys(ctx, keysURL)
-	}, logger)
+	}, logger), nil
 }
 
 func fetchKeys(ctx context.Context, keysURL string) ([]json.RawMessage, error) {

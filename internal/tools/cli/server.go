@@ -34,7 +34,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "file with the admin token (or set "+adminTokenVariable+")")
 	flags.StringVar(&f.jwtSecretFile, "jwt-secret-file", "", "file with the shared secret of HS256 tokens (or set "+jwtSecretVariable+")")
 	flags.StringVar(&config.Auth.Issuer, "jwt-issuer", "", "required iss claim; without a secret or --jwks-url, an OpenID Connect provider")
-	flags.StringVar(&config.Auth.Audience, "jwt-audience", "", "required aud claim")
+	flags.StringVar(&config.Auth.Audience, "jwt-audience", "", "required aud claim, or a comma-separated list of alternatives")
 	flags.StringVar(&config.Auth.JWKSURL, "jwks-url", "", "URL of the identity provider's public keys")
 	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
