@@ -79,7 +79,7 @@ func cutField(input []byte, number protowire.Number) (contents, rest []byte) {
 }
 
 func readChunk(ctx context.Context, location Location, chunk Chunk) (pairs []kv.Pair, _ error) {
-	compressed, err := readFile(ctx, location, chunk.Name, maxChunkBytes)
+	compressed, err := location.readFile(ctx, chunk.Name, maxChunkBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, chunk.Name)
 	} else if err != nil {

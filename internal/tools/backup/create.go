@@ -84,13 +84,13 @@ func (c *creation) newOccupiedError() error {
 }
 
 func (c *creation) checkLocationIsFree(ctx context.Context) error {
-	file, err := c.location.openFile(ctx, manifestName)
+	_, err := c.location.readFile(ctx, manifestName, maxManifestBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%v: %w", c.location, err)
 	}
-	return errors.Join(c.newOccupiedError(), file.Close())
+	return c.newOccupiedError()
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only

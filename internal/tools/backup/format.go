@@ -93,7 +93,7 @@ func decodeManifest(contents []byte) (*Manifest, error) {
 }
 
 func readManifest(ctx context.Context, location Location) (*Manifest, error) {
-	contents, err := readFile(ctx, location, manifestName, maxManifestBytes)
+	contents, err := location.readFile(ctx, manifestName, maxManifestBytes)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(contents) == 0 {
 		return nil, fmt.Errorf("%v has no %s, or an empty one: it is not a backup, or the backup did not finish", location, manifestName)
 	} else if err != nil {

@@ -58,12 +58,13 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 		if *concurrency < 1 || *concurrency > 256 {
 			return fmt.Errorf("--concurrency must be from 1 to 256, got %d", *concurrency)
 		}
+		printing := rate.Sometimes{Interval: 2 * time.Second}
 		s3.Timeout = session.timeout
+		s3.OnRetry = func(err error) { printing.Do(func() { command.PrintErrln("retrying an S3 request:", err) }) }
 		location, err := backup.ParseLocation(arguments[0], s3)
 		if err != nil {
 			return err
 		}
-		printing := rate.Sometimes{Interval: 2 * time.Second}
 		return run(session, location, backup.Options{Concurrency: *concurrency, Timeout: session.timeout, OnProgress: func(progress backup.Progress) {
 			printing.Do(func() {
 				fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d, %s\n",
