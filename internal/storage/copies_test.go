@@ -34,9 +34,9 @@ func (c *testCluster) startOutdatedNode(nodeIndex int, image *engine.Image) {
 	}
 }
 
-func (c *testCluster) requireUnavailable(key string) {
+func (c *testCluster) requireUnavailable() {
 	if stamp, err := c.client.GetFreshStamp(timeout); err == nil {
-		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte(key)}}}, timeout)
+		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
 		require.Error(c.t, err, "the read returned %v", results)
 	}
 }
@@ -63,7 +63,7 @@ func TestOldCopyWaitsForTheCurrentDiskOfItsWitness(t *testing.T) {
 			c.startOutdatedNode(1, wrongImage)
 			c.sleep(time.Second)
 			c.startNode(2, c.nodes[2].engine.GetImage())
-			c.requireUnavailable("a")
+			c.requireUnavailable()
 
 			c.nodes[1].Kill()
 			c.startNode(1, currentImage)
@@ -100,7 +100,7 @@ func TestOldCopyFormsNoMajorityWithoutAReplacedVoter(t *testing.T) {
 			c.startNode(0, oldCopy)
 			c.startNode(1, nil)
 			c.waitUntil("the stores in service have verified the copy", timeout, func() bool { return c.nodes[0].node != nil && c.nodes[0].node.Peers.IsDiskVerified() })
-			c.requireUnavailable("a")
+			c.requireUnavailable()
 		})
 	}
 }
@@ -281,7 +281,7 @@ func TestCopyOfACopyWaitsForADiscardedCopy(t *testing.T) {
 		c.nodes[1].Kill()
 		c.startNode(1, c.copyDisk(1))
 		heal()
-		c.requireUnavailable("a")
+		c.requireUnavailable()
 	})
 }
 

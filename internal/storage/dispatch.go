@@ -30,6 +30,8 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 	switch message.Body.(type) {
 	case *wire.Message_ClusterInfoRequest:
 		n.Reply(to, n.answerClusterInfoRequest(message.GetClusterInfoRequest(), info))
+	case *wire.Message_AdoptStore:
+		n.Reply(to, n.answerAdoptStore(message.GetAdoptStore()))
 	case *wire.Message_ClusterInfo, *wire.Message_Bootstrap, *wire.Message_Done:
 		n.member.receive(to, message)
 	case *wire.Message_Failure:

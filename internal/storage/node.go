@@ -7,9 +7,9 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +53,7 @@ type Node struct {
 	member     *member
 	directory  *directoryService
 	watermarks watermarkTable
+	copy       copyCheck
 
 	isDraining, isSilent, isStopping atomic.Bool
 	tickerSignal, checkpointSignal   host.Signal
@@ -76,7 +77,7 @@ func Start(config Config) (_ *Node, err error) {
 	n.startTask(n.WAL.Run)
 	n.startTask(n.runTicker)
 	n.startTask(n.runCheckpoints)
-	if config.Engine.IsCopy() {
+	if n.copy.isPending.Load() {
 		n.startTask(n.acceptVerifiedCopy)
 	}
 	return n, nil
@@ -106,6 +107,9 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 	}
 	n.info.Store(info.ToWire())
 	n.identity.RequireVersion(d, clusterversion.Decode(info.RequiredVersion))
+	lastAddress := cmp.Or(n.identity.GetAddress(), n.info.Load().FindStore(n.identity.GetStoreID()).GetAddress(), n.config.Address)
+	n.identity.SetAddress(d, lastAddress)
+	n.copy.isPending.Store(n.config.Engine.IsCopy() || lastAddress != n.config.Address)
 	return records, n.identity.StartBoot(d)
 }
 
@@ -132,7 +136,7 @@ func (n *Node) connectComponents() {
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
-		IsReceiving: config.Mesh.IsReceiving, IsCopy: config.Engine.IsCopy(), CopyState: config.Engine.GetCopyState(),
+		IsReceiving: config.Mesh.IsReceiving, IsCopy: n.copy.isPending.Load(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity)
 	n.directory = newDirectoryService(&n.Environment, n.outbox)
@@ -239,25 +243,6 @@ func (n *Node) runCheckpoints() error {
 		disk.Check(d.Flush().Sync())
 		disk.Check(log.RemoveSegments(segment))
 	}
-}
-
-// acceptVerifiedCopy waits until the peers have verified the disk and its replicas have caught up. Later starts need neither.
-func (n *Node) acceptVerifiedCopy() error {
-	saved := n.Engine.GetCopyState()
-	for !n.Peers.IsDiskVerified() || n.Peers.RecoveringReplicaCount.Load() > 0 {
-		if n.isStopping.Load() {
-			return nil
-		}
-		if err := n.Peers.CheckCopy(); err != nil {
-			return err
-		}
-		if state := n.Peers.GetCopyState(); state.IsClusterCopy != saved.IsClusterCopy || !slices.Equal(state.DiscardedStoreIDs, saved.DiscardedStoreIDs) {
-			disk.Check(n.Engine.SetCopyState(state))
-			saved = state
-		}
-		host.Sleep(n.Host, peer.TickInterval)
-	}
-	return n.Engine.AcceptCopy()
 }
 
 // SetDiskSpace tells placement the size and the free space of the store's file system, and whether it must get no more replicas.

@@ -15,7 +15,6 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -254,6 +253,10 @@ func TestStoresFindEachOtherWhenAddressesChange(t *testing.T) {
 						images[0] = nil
 					}
 					c.startNodesAt(images, nodeIndexes...)
+					if disks == "one empty" { // the lost store could have known that a moved one is an outdated clone
+						c.requireUnavailable()
+						require.NoError(t, c.assumeCurrent(c.joinAddresses...))
+					}
 					require.Equal(t, "acknowledged", c.read("a"))
 					c.write("later", "a")
 					c.waitUntil("every region has three live voters", 2*time.Minute, func() bool { return c.getHealth().UnderReplicatedRegionCount == 0 })
@@ -261,21 +264,6 @@ func TestStoresFindEachOtherWhenAddressesChange(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestKnownIssueStoresAtNewAddressesDoNotFindEachOther(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		c.waitUntilHealthy()
-		c.write("acknowledged", "a")
-		c.startNodesAt(c.stopAllNodes(), 3, 4, 5)
-		_, violation := c.client.GetFreshStamp(time.Minute)
-		knownissue.ExpectFailure(t, violation)
-
-		// The documented remedy: one voter of the system region returns to its registered address.
-		c.startNodesAt([]*engine.Image{c.nodes[3].kill(false), c.nodes[4].kill(false), c.nodes[5].kill(false)}, 0, 4, 5)
-		require.Equal(t, "acknowledged", c.read("a"))
-		c.waitUntilHealthy()
-	})
 }
 
 func TestOriginalsFindEachOtherAfterTheirCopiesHaveStopped(t *testing.T) {
@@ -307,6 +295,7 @@ func TestStoreKeepsItsStateWhenAddressesAreSwapped(t *testing.T) {
 		c.sleep(time.Second)
 		drainedImage, otherImage := c.nodes[1].kill(false), c.nodes[2].kill(false)
 		c.startNode(1, otherImage)
+		require.NoError(t, c.assumeCurrent("node1"))
 		c.waitUntil("the store is replaced", time.Minute, func() bool { return c.getStatus().Info.FindStore(drainedID).State == wire.StoreRecord_REPLACED })
 		c.startNode(2, drainedImage)
 		c.waitUntil("the store has joined", time.Minute, func() bool { return c.getStatus().Info.FindStore(drainedID).Address == "node2" })
@@ -333,6 +322,7 @@ func TestStoreGetsTheStateThatItMissedBeforeAnAddressSwap(t *testing.T) {
 				c.sleep(time.Second)
 				require.Equal(t, state, findRecord().State)
 				c.startNode(1, c.nodes[2].kill(false))
+				require.NoError(t, c.assumeCurrent("node1"))
 				c.waitUntil("the store is replaced", time.Minute, func() bool { return findRecord().State == wire.StoreRecord_REPLACED })
 				c.startNode(2, drainedImage)
 				c.waitUntil("the store has joined", time.Minute, func() bool { return findRecord().Address == "node2" })
@@ -352,6 +342,7 @@ func TestDrainedStoreThatRestartsBeforeItRejoinsStaysDrained(t *testing.T) {
 			c.sleep(time.Minute) // until a checkpoint holds the DRAINING state
 			drainedImage := c.nodes[1].kill(false)
 			c.startNode(1, c.nodes[2].kill(false))
+			require.NoError(t, c.assumeCurrent("node1"))
 			c.waitUntil("the store is replaced", time.Minute, func() bool { return findRecord().State == wire.StoreRecord_REPLACED })
 
 			// A copied disk cannot join while node 0 is down, but it stores the REPLACED state.

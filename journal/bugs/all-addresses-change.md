@@ -1,6 +1,6 @@
 # Stores whose addresses had all changed never found each other
 
-**Status:** fixed for rotated addresses. Open if every voter of the system region has a new address.
+**Status:** fixed for rotated addresses. If every voter of the system region has a new address, `cluster adopt` ends the wait ([copied-stores.md](../copied-stores.md)).
 
 **Found by** an independent test of the storage tier. Three disks started with their addresses rotated, one of them empty. The two intact stores formed no majority in 60 s, and logged no warning.
 A second test started six nodes at new addresses, with the same result.
@@ -29,4 +29,4 @@ A safe fix needs the operator's statement that the old addresses are gone. A clo
 
 **Cost.** The hang at new addresses remains, as in 9c81c87. It ends when one of three voters of the system region starts at its old address.
 
-**Tests.** `TestStoresFindEachOtherWhenAddressesChange`, `TestCopiesAtNewAddressesDoNotReplaceTheirOriginals`, `TestKnownIssueStoresAtNewAddressesDoNotFindEachOther`.
+**Tests.** `TestStoresFindEachOtherWhenAddressesChange`, `TestCopiesAtNewAddressesDoNotReplaceTheirOriginals`, `TestAdoptedStoresAtNewAddressesFindEachOther`.

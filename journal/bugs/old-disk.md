@@ -14,6 +14,6 @@
 **Cost.** A store that was copied to another disk serves nothing while any other node is down, unless an operator decommissions that node or deletes `UNVERIFIED-COPY`.
 
 **Cannot be fixed.** After a block-level rollback of A, with B down, A and C have the very disks that they would have if all had lost power at the time of the snapshot.
-They must recover alone in that case, and no program can act differently on the same input (`TestKnownIssueRestoredVolumeSnapshotVotesWhileItsWitnessIsDown`).
+They must recover alone in that case, and no program can act differently on the same input (`TestRestartedNodesServeBesideADeadNode`).
 
 **Tests.** The scenarios `old-copy-without-witness`, `copied-cluster` and `copied-cluster-with-lost-disk`; `TestCopyOfAStoreIsRecognizedUntilItIsAccepted`, `TestCopyRestoredOverTheOriginalIsRecognized`.

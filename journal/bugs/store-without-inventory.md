@@ -1,4 +1,6 @@
-# A damaged store of an earlier release opened unchecked (partly open)
+# A damaged store of an earlier release opened unchecked
+
+**Status:** fixed. Every such store now counts as a copy, which replaced the check of file times below ([copied-stores.md](../copied-stores.md)).
 
 **Found by** the developer of the inventory in [manifest-bit-flip.md](manifest-bit-flip.md).
 
@@ -26,7 +28,7 @@ A copy with new modification times is not recognized. Comparing its birth times 
 
 **Cannot be fixed.** A segment that has lost its last frames is, byte for byte, the file of a node that was killed before it wrote them, and that node must start.
 Treating every store without an inventory as a copy would stop a rolling upgrade while one node is down, and would not help a single replica.
-Peers still detect the loss by the sync count (`TestKnownIssueDamagedStoreWithoutAnInventoryOpens`).
+Peers still detect the loss by the sync count.
 
-**Tests.** `TestCopyWithoutAnInventoryIsRecognizedByItsFileTimes`, `TestStoreWithoutAnInventoryNeedsItsUnflushedLogs`, `TestStoreWithAGapAfterItsCheckpointIsRefused`. `TestStoreOpensAfterAPowerLossAtEveryPoint` also opens
+**Tests.** `TestDamagedStoreWithoutAnInventoryWaitsForItsPeers`, `TestStoreWithoutAnInventoryNeedsItsUnflushedLogs`, `TestStoreWithAGapAfterItsCheckpointIsRefused`. `TestStoreOpensAfterAPowerLossAtEveryPoint` also opens
 each state without its inventory, and `TestStoreWithoutAnInventoryOpensAfterIngestionsBetweenItsBatches` one with gaps.

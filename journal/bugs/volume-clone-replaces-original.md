@@ -1,6 +1,6 @@
 # A clone of a volume can replace its original
 
-**Status:** open.
+**Status:** fixed for a clone at a new address, by the second attempt below and an operator's command ([copied-stores.md](../copied-stores.md)).
 
 **Found by** an independent test of the storage tier, which started clones of a cluster's volumes beside the originals. On real processes the originals stopped answering while the clones ran, as in 9c81c87.
 The loss below is shown in simulation.
@@ -19,4 +19,4 @@ In the second, A and B acknowledge a write and then lose power, and the clone st
 The new machine and C have the same bytes, addresses and messages in both, so they act alike. The runbook promises that they recover alone in the first, so they also serve in the second, without the write.
 Only a statement from outside, such as the operator's, could separate the two. See also [old-disk.md](old-disk.md).
 
-**Test.** `TestKnownIssueVolumeCloneReplacesItsOriginal`.
+**Test.** `TestVolumeCloneAtANewAddressDoesNotReplaceItsOriginal`.

@@ -7,7 +7,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/peer"
 )
 
 // Source is the part of a kvclient.Client that describes nodes and regions.
@@ -60,8 +60,7 @@ func assessProbes(info *wire.ClusterInfo, results map[string]kvclient.ProbeResul
 		case kvclient.ProbeOtherStore:
 			health.addProblem("node %s no longer has store %s: it started with an empty or outdated data directory, or that of another node", node.Address, node.StoreID)
 		case kvclient.ProbeWaitingCopy:
-			health.addProblem("node %s runs on a copy of its store, which may be outdated, and waits for the other stores: start them with their data; "+
-				"or, only if the original has not run since it was copied, delete store/%s there and restart", node.Address, engine.CopyMarkerName)
+			health.addProblem("node %s runs on a copy of its store, which may be outdated, and waits for the other stores: %s", node.Address, peer.CopyRemedy)
 		case kvclient.ProbeAnswered:
 		}
 		health.Nodes = append(health.Nodes, node)

@@ -100,8 +100,8 @@ type Message struct {
 	// Chosen by the requester and repeated in the answer; 0 asks for none. Start from a random value,
 	// so that an answer to an earlier process is never taken for one's own.
 	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A store fails a request for another cluster with NOT_LEADER. Required, but for ClusterInfoRequest and
-	// Bootstrap.
+	// A store fails a request for another cluster with NOT_LEADER. Required, but for ClusterInfoRequest,
+	// AdoptStore and Bootstrap.
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -143,6 +143,8 @@ type Message struct {
 	//	*Message_RenewLease
 	//	*Message_FindCommits
 	//	*Message_FoundCommits
+	//	*Message_AdoptStore
+	//	*Message_AdoptionState
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -541,6 +543,24 @@ func (x *Message) GetFoundCommits() *FoundCommits {
 	return nil
 }
 
+func (x *Message) GetAdoptStore() *AdoptStore {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AdoptStore); ok {
+			return x.AdoptStore
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAdoptionState() *AdoptionState {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AdoptionState); ok {
+			return x.AdoptionState
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -697,6 +717,14 @@ type Message_FoundCommits struct {
 	FoundCommits *FoundCommits `protobuf:"bytes,40,opt,name=found_commits,json=foundCommits,proto3,oneof"`
 }
 
+type Message_AdoptStore struct {
+	AdoptStore *AdoptStore `protobuf:"bytes,60,opt,name=adopt_store,json=adoptStore,proto3,oneof"`
+}
+
+type Message_AdoptionState struct {
+	AdoptionState *AdoptionState `protobuf:"bytes,61,opt,name=adoption_state,json=adoptionState,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -772,6 +800,10 @@ func (*Message_RenewLease) isMessage_Body() {}
 func (*Message_FindCommits) isMessage_Body() {}
 
 func (*Message_FoundCommits) isMessage_Body() {}
+
+func (*Message_AdoptStore) isMessage_Body() {}
+
+func (*Message_AdoptionState) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -900,7 +932,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xc7\x11\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xc0\x12\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -952,7 +984,10 @@ const file_message_proto_rawDesc = "" +
 	"\vrenew_lease\x18& \x01(\v2\x13.readset.RenewLeaseH\x00R\n" +
 	"renewLease\x129\n" +
 	"\ffind_commits\x18' \x01(\v2\x14.readset.FindCommitsH\x00R\vfindCommits\x12<\n" +
-	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommitsB\x06\n" +
+	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x126\n" +
+	"\vadopt_store\x18< \x01(\v2\x13.readset.AdoptStoreH\x00R\n" +
+	"adoptStore\x12?\n" +
+	"\x0eadoption_state\x18= \x01(\v2\x16.readset.AdoptionStateH\x00R\radoptionStateB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xfc\x02\n" +
@@ -1035,6 +1070,8 @@ var file_message_proto_goTypes = []any{
 	(*RenewLease)(nil),         // 37: readset.RenewLease
 	(*FindCommits)(nil),        // 38: readset.FindCommits
 	(*FoundCommits)(nil),       // 39: readset.FoundCommits
+	(*AdoptStore)(nil),         // 40: readset.AdoptStore
+	(*AdoptionState)(nil),      // 41: readset.AdoptionState
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1075,12 +1112,14 @@ var file_message_proto_depIdxs = []int32{
 	37, // 35: readset.Message.renew_lease:type_name -> readset.RenewLease
 	38, // 36: readset.Message.find_commits:type_name -> readset.FindCommits
 	39, // 37: readset.Message.found_commits:type_name -> readset.FoundCommits
-	0,  // 38: readset.Failure.code:type_name -> readset.Failure.Code
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	40, // 38: readset.Message.adopt_store:type_name -> readset.AdoptStore
+	41, // 39: readset.Message.adoption_state:type_name -> readset.AdoptionState
+	0,  // 40: readset.Failure.code:type_name -> readset.Failure.Code
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1133,6 +1172,8 @@ func file_message_proto_init() {
 		(*Message_RenewLease)(nil),
 		(*Message_FindCommits)(nil),
 		(*Message_FoundCommits)(nil),
+		(*Message_AdoptStore)(nil),
+		(*Message_AdoptionState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

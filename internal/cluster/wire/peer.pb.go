@@ -293,6 +293,152 @@ func (x *StoreAddress) GetAddress() string {
 	return ""
 }
 
+// AdoptStore is an operator's statement about stores that were moved or copied. An empty one changes nothing.
+// Answer: AdoptionState.
+type AdoptStore struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Stores         []*StoreAddress        `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`                                                  // the recipient ignores a list that lacks it
+	CurrentBootIds []uint64               `protobuf:"fixed64,2,rep,packed,name=current_boot_ids,json=currentBootIds,proto3" json:"current_boot_ids,omitempty"` // of the stores that lack no acknowledged write, and so need no check by their peers
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AdoptStore) Reset() {
+	*x = AdoptStore{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptStore) ProtoMessage() {}
+
+func (x *AdoptStore) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptStore.ProtoReflect.Descriptor instead.
+func (*AdoptStore) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdoptStore) GetStores() []*StoreAddress {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *AdoptStore) GetCurrentBootIds() []uint64 {
+	if x != nil {
+		return x.CurrentBootIds
+	}
+	return nil
+}
+
+type AdoptionState struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId        uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 for an empty store
+	Store            *StoreAddress          `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	BootId           uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	IsWaitingCopy    bool                   `protobuf:"varint,4,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`       // see ClusterInfo
+	IsOutdated       bool                   `protobuf:"varint,5,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`                  // see PeerBatch
+	MissingAddresses []string               `protobuf:"bytes,6,rep,name=missing_addresses,json=missingAddresses,proto3" json:"missing_addresses,omitempty"` // of the stores that have not verified it
+	IsRegistered     bool                   `protobuf:"varint,7,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`            // ClusterInfo lists it at its address
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AdoptionState) Reset() {
+	*x = AdoptionState{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptionState) ProtoMessage() {}
+
+func (x *AdoptionState) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptionState.ProtoReflect.Descriptor instead.
+func (*AdoptionState) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AdoptionState) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *AdoptionState) GetStore() *StoreAddress {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *AdoptionState) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *AdoptionState) GetIsWaitingCopy() bool {
+	if x != nil {
+		return x.IsWaitingCopy
+	}
+	return false
+}
+
+func (x *AdoptionState) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *AdoptionState) GetMissingAddresses() []string {
+	if x != nil {
+		return x.MissingAddresses
+	}
+	return nil
+}
+
+func (x *AdoptionState) GetIsRegistered() bool {
+	if x != nil {
+		return x.IsRegistered
+	}
+	return false
+}
+
 // Boot is one run of a store, and how far it has made its Raft state durable.
 type Boot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +451,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +463,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +476,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Boot) GetNumber() uint64 {
@@ -375,7 +521,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +533,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +546,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftMessage) GetRegionId() uint64 {
@@ -498,7 +644,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +656,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +669,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -568,7 +714,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +726,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +739,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -684,7 +830,7 @@ type SnapshotResumption struct {
 
 func (x *SnapshotResumption) Reset() {
 	*x = SnapshotResumption{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +842,7 @@ func (x *SnapshotResumption) String() string {
 func (*SnapshotResumption) ProtoMessage() {}
 
 func (x *SnapshotResumption) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +855,7 @@ func (x *SnapshotResumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResumption.ProtoReflect.Descriptor instead.
 func (*SnapshotResumption) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotResumption) GetIndex() uint64 {
@@ -739,7 +885,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +897,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +910,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -841,7 +987,21 @@ const file_peer_proto_rawDesc = "" +
 	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\"C\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"M\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"e\n" +
+	"\n" +
+	"AdoptStore\x12-\n" +
+	"\x06stores\x18\x01 \x03(\v2\x15.readset.StoreAddressR\x06stores\x12(\n" +
+	"\x10current_boot_ids\x18\x02 \x03(\x06R\x0ecurrentBootIds\"\x8f\x02\n" +
+	"\rAdoptionState\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
+	"\x05store\x18\x02 \x01(\v2\x15.readset.StoreAddressR\x05store\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12&\n" +
+	"\x0fis_waiting_copy\x18\x04 \x01(\bR\risWaitingCopy\x12\x1f\n" +
+	"\vis_outdated\x18\x05 \x01(\bR\n" +
+	"isOutdated\x12+\n" +
+	"\x11missing_addresses\x18\x06 \x03(\tR\x10missingAddresses\x12#\n" +
+	"\ris_registered\x18\a \x01(\bR\fisRegistered\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +
@@ -910,35 +1070,39 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_peer_proto_goTypes = []any{
 	(*PeerBatch)(nil),          // 0: readset.PeerBatch
 	(*StoreAddress)(nil),       // 1: readset.StoreAddress
-	(*Boot)(nil),               // 2: readset.Boot
-	(*RaftMessage)(nil),        // 3: readset.RaftMessage
-	(*LogEntry)(nil),           // 4: readset.LogEntry
-	(*SnapshotChunk)(nil),      // 5: readset.SnapshotChunk
-	(*SnapshotResumption)(nil), // 6: readset.SnapshotResumption
-	(*SnapshotAck)(nil),        // 7: readset.SnapshotAck
-	(*Region)(nil),             // 8: readset.Region
+	(*AdoptStore)(nil),         // 2: readset.AdoptStore
+	(*AdoptionState)(nil),      // 3: readset.AdoptionState
+	(*Boot)(nil),               // 4: readset.Boot
+	(*RaftMessage)(nil),        // 5: readset.RaftMessage
+	(*LogEntry)(nil),           // 6: readset.LogEntry
+	(*SnapshotChunk)(nil),      // 7: readset.SnapshotChunk
+	(*SnapshotResumption)(nil), // 8: readset.SnapshotResumption
+	(*SnapshotAck)(nil),        // 9: readset.SnapshotAck
+	(*Region)(nil),             // 10: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
-	2,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
-	2,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
-	3,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
-	5,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
-	7,  // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
+	4,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
+	4,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
+	5,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
+	7,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
+	9,  // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
 	1,  // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
-	4,  // 6: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	3,  // 7: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	8,  // 8: readset.SnapshotChunk.region:type_name -> readset.Region
-	6,  // 9: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
-	6,  // 10: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 6: readset.AdoptStore.stores:type_name -> readset.StoreAddress
+	1,  // 7: readset.AdoptionState.store:type_name -> readset.StoreAddress
+	6,  // 8: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	5,  // 9: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	10, // 10: readset.SnapshotChunk.region:type_name -> readset.Region
+	8,  // 11: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
+	8,  // 12: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -953,7 +1117,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

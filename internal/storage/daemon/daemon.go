@@ -85,7 +85,7 @@ func Start(options Options) (*Daemon, error) {
 		return nil, err
 	}
 	d := &Daemon{options: options, done: make(chan struct{})}
-	running, err := d.replaceIfBehind(d.startInstance())
+	running, err := d.recoverFromFailure(d.startInstance())
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 			return running.stop()
 		case failure := <-running.failures:
 			var err error
-			if running, err = d.replaceIfBehind(nil, errors.Join(failure, running.stop())); err != nil {
+			if running, err = d.recoverFromFailure(nil, errors.Join(failure, running.stop())); err != nil {
 				return err
 			}
 		}
@@ -148,10 +148,14 @@ func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 
 func isDiskFull(usage vfs.DiskUsage) bool { return usage.AvailBytes < diskReserveBytes }
 
-// replaceIfBehind passes its arguments through, unless err is storage.ErrDiskBehind.
-func (d *Daemon) replaceIfBehind(running *instance, err error) (*instance, error) {
+// recoverFromFailure passes its arguments through, unless err is storage.ErrRestartRequired or storage.ErrDiskBehind.
+func (d *Daemon) recoverFromFailure(running *instance, err error) (*instance, error) {
 	if err == nil {
 		return running, nil
+	}
+	if errors.Is(err, storage.ErrRestartRequired) {
+		d.options.Logger.Warn("restarting the store without waiting for the missing nodes", "cause", err)
+		return d.startInstance()
 	}
 	if !errors.Is(err, storage.ErrDiskBehind) {
 		return nil, fmt.Errorf("storage node in %s: %w", d.options.DataDirectory, err)

@@ -26,7 +26,7 @@ type Engine interface {
 	AcceptCopy() error
 	// GetCopyState returns the state that an earlier engine on this copy set. A further copy of the files starts without one.
 	GetCopyState() CopyState
-	// SetCopyState returns when state is durable. It must precede AcceptCopy.
+	// SetCopyState returns when state is durable, and later engines report IsCopy. It must precede AcceptCopy.
 	SetCopyState(state CopyState) error
 	// TickReads returns how many of its calls in a row some read of the disk has outlasted. One task calls it.
 	TickReads() (stalledTickCount int)

@@ -2,11 +2,9 @@ package engine
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -82,48 +80,30 @@ func TestCopyOpensAfterAReleaseWithoutInventoriesHasOpenedIt(t *testing.T) {
 	require.NoError(t, e.Close())
 }
 
-func TestCopyWithoutAnInventoryIsRecognizedByItsFileTimes(t *testing.T) {
-	runOldRelease := func(t *testing.T, directory string) {
-		checkIsCopy(t, directory)
-		for _, name := range []string{inventoryName, tailName, CopyMarkerName} {
-			require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
-		}
-	}
-	// getAge returns how long before its birth a file was written.
-	for name, test := range map[string]struct {
-		getAge                  func(name string) time.Duration
-		hasRunSince, isExpected bool
-	}{
-		"original":            {func(string) time.Duration { return 0 }, false, false},
-		"old copy":            {func(string) time.Duration { return time.Hour }, false, true},
-		"copy after a stop":   {func(string) time.Duration { return 100 * time.Millisecond }, false, true},
-		"copy that has run":   {func(string) time.Duration { return time.Hour }, true, false},
-		"copy during writing": {getOptionsAge, false, true},
+// Each script copies "store" while it is closed. The original then runs, and the second script puts the copy in its place.
+func TestOutdatedCopyIsRecognizedWhateverToolMadeIt(t *testing.T) {
+	const replaceDirectory = "rm -r store && mv copy store"
+	for name, scripts := range map[string][2]string{
+		"hard links":                           {"cp -al store copy", replaceDirectory},
+		"hard links in the original directory": {"cp -al store copy", "rm -r store/* && mv copy/* store"},
+		"a hard link to the inventory only":    {"cp -a store copy && ln -f store/INVENTORY copy", replaceDirectory},
+		"reflinks where possible":              {"cp -a --reflink=auto store copy", replaceDirectory},
+		"an archive":                           {"tar -cf copy store", "rm -r store && tar -xf copy"},
+		"no inventory":                         {"cp -al store copy && rm copy/INVENTORY*", replaceDirectory},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory, hasBirthTimes := t.TempDir(), false
-			runOldRelease(t, directory)
-			require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error {
-				file, err := vfs.Default.Open(path)
+			directory := filepath.Join(t.TempDir(), "store")
+			for _, script := range scripts {
+				e, err := OpenPebble(directory, PebbleOptions{})
 				require.NoError(t, err)
-				birthTime, err := getBirthTime(file)
-				require.NoError(t, errors.Join(err, file.Close()))
-				if hasBirthTimes = !birthTime.IsZero(); !hasBirthTimes {
-					return nil
-				}
-				return os.Chtimes(path, time.Time{}, birthTime.Add(-test.getAge(entry.Name())))
-			}))
-			if test.hasRunSince {
-				runOldRelease(t, directory)
+				require.False(t, e.IsCopy(), "the original")
+				require.NoError(t, errors.Join(e.GetLog().Append([]byte("frame")), e.Close()))
+				command := exec.CommandContext(t.Context(), "sh", "-c", script)
+				command.Dir = filepath.Dir(directory)
+				time.Sleep(20 * time.Millisecond) // above the resolution of birth times
+				require.NoError(t, command.Run())
 			}
-			require.Equal(t, test.isExpected && hasBirthTimes, checkIsCopy(t, directory))
+			require.True(t, checkIsCopy(t, directory))
 		})
 	}
-}
-
-func getOptionsAge(name string) time.Duration {
-	if strings.HasPrefix(name, "OPTIONS") {
-		return time.Hour
-	}
-	return 0
 }

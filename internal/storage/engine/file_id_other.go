@@ -2,13 +2,7 @@
 
 package engine
 
-import (
-	"time"
+import "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
-// getFileID returns no id, so only on Linux is a copy of a store recognized.
-func getFileID(vfs.File) (string, error) { return "", nil }
-
-func getBirthTime(vfs.File) (time.Time, error) { return time.Time{}, nil }
+// statIdentity returns empty strings, so only on Linux is every copy of a store's files recognized.
+func statIdentity(vfs.File) (inode, birthTime string, _ error) { return "", "", nil }

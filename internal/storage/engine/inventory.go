@@ -32,8 +32,8 @@ const (
 	// overwritten and synced before the sync of the segment returns. The two syncs cannot overlap: a record that became
 	// durable first would make a torn frame look like damage.
 	tailName = "INVENTORY-TAIL"
-	// CopyMarkerName exists while Engine.IsCopy is true. It is empty, or holds a CopyState.
-	CopyMarkerName = "UNVERIFIED-COPY"
+	// copyMarkerName exists while Engine.IsCopy is true. It is empty, or holds a CopyState.
+	copyMarkerName = "UNVERIFIED-COPY"
 
 	// tailBytes is one sector, which a power loss does not tear.
 	tailBytes = 512
@@ -57,8 +57,9 @@ func (p *filePrefix) Write(data []byte) (int, error) {
 
 type storedInventory struct {
 	// FileID is that of the file that this record was written to. A copy has another, and so has each later inventory.
-	FileID string                `json:"fileId"`
-	Files  map[string]filePrefix `json:"files"` // by path in the store's directory
+	FileID             string                `json:"fileId"`
+	DirectoryBirthTime string                `json:"directoryBirthTime,omitempty"` // of the store's directory; the first inventories lack it
+	Files              map[string]filePrefix `json:"files"`                        // by path in the store's directory
 }
 
 type storedTail struct {
@@ -82,9 +83,10 @@ func encodeTail(tail storedTail) []byte {
 
 // inventory is safe for concurrent use once start has returned.
 type inventory struct {
-	fileSystem vfs.FS
-	directory  string
-	tail       vfs.File
+	fileSystem         vfs.FS
+	directory          string
+	directoryBirthTime string
+	tail               vfs.File
 
 	mutex sync.Mutex // also held during a save
 	files map[string]filePrefix
@@ -95,7 +97,7 @@ func (v *inventory) getPath(name string) string { return filepath.Join(v.directo
 // verify fails unless the store has all that it synced, and marks it if it is a copy. It changes no other file.
 func (v *inventory) verify() error {
 	names, err := v.listNames()
-	if err != nil {
+	if err := errors.Join(err, v.readDirectoryBirthTime()); err != nil {
 		return err
 	}
 	var stored storedInventory
@@ -109,17 +111,18 @@ func (v *inventory) verify() error {
 	if err := errors.Join(inventoryError, tailError); err != nil {
 		return err
 	}
-	isOriginal, err := v.hasFileID(stored.FileID)
+	isOriginal, err := v.isOriginal(stored, tail)
 	if err == nil && !isOriginal {
 		err = v.markCopy()
 	}
 	if err != nil {
 		return err
 	}
-	// A copy that was restored over its original has a later OPTIONS file too, but Pebble has not removed the listed one.
+	// A crash during an open leaves a later OPTIONS file too, as does a copy that was restored over its original. But then Pebble
+	// has not removed the listed file.
 	listedNumber := findOptionsNumber(maps.Keys(stored.Files))
-	isRestored := !isOriginal && slices.Contains(names, fmt.Sprintf("OPTIONS-%06d", listedNumber))
-	if !isRestored && findOptionsNumber(slices.Values(names)) > listedNumber {
+	isListedFileRemoved := listedNumber != 0 && !slices.Contains(names, fmt.Sprintf("OPTIONS-%06d", listedNumber))
+	if isListedFileRemoved && findOptionsNumber(slices.Values(names)) > listedNumber {
 		return v.verifyWithoutInventory(names) // a release without inventories has opened the store since
 	}
 	if listed, isListed := stored.Files[tail.Name]; isListed && tail.ByteCount > listed.ByteCount {
@@ -175,15 +178,6 @@ func (v *inventory) readRecord(name string, record any) error {
 		}
 		return err
 	})
-}
-
-func (v *inventory) hasFileID(expected string) (isEqual bool, _ error) {
-	err := v.useFile(inventoryName, func(file vfs.File) error {
-		actual, err := getFileID(file)
-		isEqual = actual == expected
-		return err
-	})
-	return isEqual, err
 }
 
 // listNames returns the existing files that belong in the inventory.
@@ -278,7 +272,9 @@ func (v *inventory) setTail(name string, prefix filePrefix) error {
 }
 
 func (v *inventory) save() error {
-	return v.replaceFile(inventoryName, func(fileID string) []byte { return encodeRecord(storedInventory{fileID, v.files}) })
+	return v.replaceFile(inventoryName, func(fileID string) []byte {
+		return encodeRecord(storedInventory{fileID, v.directoryBirthTime, v.files})
+	})
 }
 
 // replaceFile is atomic and durable.
@@ -302,26 +298,26 @@ func (v *inventory) replaceFile(name string, encode func(fileID string) []byte) 
 }
 
 func (v *inventory) readCopyMarker() (isCopy bool, state CopyState, _ error) {
-	info, err := v.fileSystem.Stat(v.getPath(CopyMarkerName))
+	info, err := v.fileSystem.Stat(v.getPath(copyMarkerName))
 	if errors.Is(err, os.ErrNotExist) {
 		return false, state, nil
 	}
 	if err == nil && info.Size() > 0 {
-		err = v.readRecord(CopyMarkerName, &state)
+		err = v.readRecord(copyMarkerName, &state)
 	}
 	return true, state, err
 }
 
 func (v *inventory) markCopy() error {
-	return v.replaceFile(CopyMarkerName, func(string) []byte { return nil })
+	return v.replaceFile(copyMarkerName, func(string) []byte { return nil })
 }
 
 func (v *inventory) writeCopyMarker(state CopyState) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.replaceFile(CopyMarkerName, func(string) []byte { return encodeRecord(state) })
+	return v.replaceFile(copyMarkerName, func(string) []byte { return encodeRecord(state) })
 }
 
 func (v *inventory) removeCopyMarker() error {
-	return errors.Join(v.fileSystem.RemoveAll(v.getPath(CopyMarkerName)), durable.SyncDirectory(v.fileSystem, v.directory))
+	return errors.Join(v.fileSystem.RemoveAll(v.getPath(copyMarkerName)), durable.SyncDirectory(v.fileSystem, v.directory))
 }

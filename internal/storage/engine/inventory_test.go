@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 const testStoreDirectory = "store"
@@ -252,6 +251,7 @@ func TestStoreOpensAfterAPowerLossAtEveryPoint(t *testing.T) {
 			e, err := openTestStore(crashed)
 			require.NoError(t, err, "before %+v", c.operation)
 			require.GreaterOrEqual(t, len(readContents(t, e)), c.syncedCount, "before %+v", c.operation)
+			require.False(t, e.IsCopy() && crashed != withoutInventory, "before %+v", c.operation)
 			require.NoError(t, e.Close())
 		}
 	}
@@ -348,20 +348,16 @@ func TestStoreWithoutAnInventoryOpensAfterIngestionsBetweenItsBatches(t *testing
 }
 
 // Without its last frame, the store has the files that a kill before that frame would have left.
-func TestKnownIssueDamagedStoreWithoutAnInventoryOpens(t *testing.T) {
+func TestDamagedStoreWithoutAnInventoryWaitsForItsPeers(t *testing.T) {
 	w := newStoreWriter(t, 1)
 	w.writePairs(5, 100)
 	path, files := w.engine.log.getPath(w.engine.log.current), removeInventory(readStoreFiles(t, w.fileSystem))
 	require.NoError(t, w.engine.Close())
 	files[path] = files[path][:len(files[path])-1]
-	var violation error
-	if e, err := openTestStore(files.buildFileSystem(t)); err == nil {
-		frames, err := replayFrames(e.log)
-		if require.NoError(t, errors.Join(err, e.Close())); len(frames) < len(w.frames) {
-			violation = fmt.Errorf("the store opened with %d of %d synced frames", len(frames), len(w.frames))
-		}
-	}
-	knownissue.ExpectFailure(t, violation)
+	e, err := openTestStore(files.buildFileSystem(t))
+	require.NoError(t, err)
+	require.True(t, e.IsCopy())
+	require.NoError(t, e.Close())
 }
 
 func requireTruncatedSegmentRefused(t *testing.T, fileSystem *vfs.MemFS, path string, byteCount int) {

@@ -41,14 +41,14 @@ type Memory struct {
 	frozen  *tree // a copy of current that readers share; nil if current changed since
 	durable *tree // the first durableCount batches
 	// unsynced holds the batches in current that are not in durable, in commit order.
-	unsynced               [][]operation
-	durableCount           int
-	log                    memoryLog
-	syncDelay              time.Duration
-	isStalled              bool
-	isCopy, isCopyAccepted bool
-	copyState              CopyState
-	writeError             error
+	unsynced              [][]operation
+	durableCount          int
+	log                   memoryLog
+	syncDelay             time.Duration
+	isStalled             bool
+	isCopy, hasCopyMarker bool
+	copyState             CopyState
+	writeError            error
 }
 
 // NewMemory returns an engine that holds the contents of image, or nothing if image is nil.
@@ -62,7 +62,7 @@ func NewMemory(h host.Host, image *Image) *Memory {
 	}
 	m := &Memory{host: h, current: durable.Copy(), durable: durable, isCopy: image != nil && image.IsCopy}
 	if m.log = (memoryLog{engine: m, frames: frames}); m.isCopy {
-		m.copyState = image.copyState
+		m.copyState, m.hasCopyMarker = image.copyState, true
 	}
 	if len(frames) > 0 {
 		m.log.segment = frames[len(frames)-1].segment + 1
@@ -108,7 +108,7 @@ func (m *Memory) FailWrites(err error) {
 func (m *Memory) GetImage() *Image {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames), IsCopy: m.isCopy && !m.isCopyAccepted, copyState: m.copyState}
+	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames), IsCopy: m.hasCopyMarker, copyState: m.copyState}
 }
 
 // Crash closes the engine and returns what a power loss leaves: the synced batches and a random
@@ -127,7 +127,7 @@ func (m *Memory) Crash() *Image {
 	if m.log.unsynced != nil && m.host.Uint64()&1 == 1 {
 		frames = append(frames, *m.log.unsynced)
 	}
-	return &Image{tree: contents, frames: frames, IsCopy: m.isCopy && !m.isCopyAccepted, copyState: m.copyState}
+	return &Image{tree: contents, frames: frames, IsCopy: m.hasCopyMarker, copyState: m.copyState}
 }
 
 // IsCopy implements Engine.
@@ -145,7 +145,7 @@ func (m *Memory) SetCopyState(state CopyState) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.writeError == nil {
-		m.copyState = state
+		m.copyState, m.hasCopyMarker = state, true
 	}
 	return m.writeError
 }
@@ -154,7 +154,7 @@ func (m *Memory) SetCopyState(state CopyState) error {
 func (m *Memory) AcceptCopy() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isCopyAccepted = true
+	m.hasCopyMarker = false
 	return m.writeError
 }
 

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -33,7 +32,8 @@ const (
 // one ingestion out of the MANIFEST.
 const maxSequenceGap = 16
 
-// verifyWithoutInventory checks what the files of a store show by themselves. It accepts whatever a crash can leave.
+// verifyWithoutInventory checks what the files of a store show by themselves. It accepts whatever a crash can leave, which
+// includes an outdated copy and a truncated log, so it marks an existing store as a copy for its peers to check.
 func (v *inventory) verifyWithoutInventory(names []string) error {
 	description, err := pebble.Peek(v.directory, v.fileSystem)
 	switch {
@@ -43,48 +43,11 @@ func (v *inventory) verifyWithoutInventory(names []string) error {
 		if err := v.verifyUnflushedLogs(names, description.ManifestFilename); err != nil {
 			return err
 		}
-		return v.markIfBornAfterLastWrite(names)
+		return v.markCopy()
 	case slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") }):
 		return fmt.Errorf("%s is missing", v.getPath("marker.manifest.*")) // Pebble would create a database, and delete the tables
 	}
 	return nil
-}
-
-// markIfBornAfterLastWrite recognizes a copy that has kept the modification times, as those of cp -a, rsync -a and tar do. It checks
-// only files of the last run, since the older ones of a store that has run since it was copied look the same. The OPTIONS file
-// shows a copy that followed the last write at once, and the file that was written last shows a restore of only the changed files.
-func (v *inventory) markIfBornAfterLastWrite(names []string) error {
-	optionsName := fmt.Sprintf("OPTIONS-%06d", findOptionsNumber(slices.Values(names)))
-	var lastWriteTime time.Time
-	var isLastWrittenCopied, areOptionsCopied bool
-	for _, name := range names {
-		if err := v.useFile(name, func(file vfs.File) error {
-			info, err := file.Stat()
-			if err != nil {
-				return err
-			}
-			birthTime, err := getBirthTime(file)
-			isCopied := birthTime.Sub(info.ModTime()) > getFileTimeTolerance(info.ModTime())
-			if areOptionsCopied = areOptionsCopied || isCopied && name == optionsName; info.ModTime().After(lastWriteTime) {
-				lastWriteTime, isLastWrittenCopied = info.ModTime(), isCopied
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-	}
-	if !isLastWrittenCopied && !areOptionsCopied {
-		return nil
-	}
-	return v.markCopy()
-}
-
-// getFileTimeTolerance returns how far modificationTime may precede the birth time of an original file. Some file systems round it.
-func getFileTimeTolerance(modificationTime time.Time) time.Duration {
-	if modificationTime.Nanosecond() == 0 {
-		return 2 * time.Second
-	}
-	return 20 * time.Millisecond
 }
 
 // verifyUnflushedLogs fails if the logs do not continue where the MANIFEST ends, or lack batches in their middle.

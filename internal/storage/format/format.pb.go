@@ -25,7 +25,8 @@ type StoreIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // 1, 2, or the required cluster version once that is above clusterversion.Initial
 	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Boots         []*Boot                `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"` // every finished boot, in order, with its final sync_count
+	Boots         []*Boot                `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`     // every finished boot, in order, with its final sync_count
+	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // at which the store last served; empty until a binary that knows this field has opened it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +80,13 @@ func (x *StoreIdentity) GetBoots() []*Boot {
 		return x.Boots
 	}
 	return nil
+}
+
+func (x *StoreIdentity) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Boot is one run of a store, and how far it has made its Raft state durable.
@@ -3569,11 +3577,12 @@ var File_format_proto protoreflect.FileDescriptor
 
 const file_format_proto_rawDesc = "" +
 	"\n" +
-	"\fformat.proto\x12\x0ereadset.format\"}\n" +
+	"\fformat.proto\x12\x0ereadset.format\"\x97\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12*\n" +
-	"\x05boots\x18\x03 \x03(\v2\x14.readset.format.BootR\x05boots\"M\n" +
+	"\x05boots\x18\x03 \x03(\v2\x14.readset.format.BootR\x05boots\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +

@@ -16,6 +16,10 @@ const (
 	outdatedTicks = int(2 * time.Second / TickInterval)
 )
 
+// CopyRemedy tells operators how to end the wait of a copy.
+const CopyRemedy = "start all other nodes with their data, and if addresses have changed, run `readset cluster adopt --join ADDRESSES`; " +
+	"add --assume-current to do without a lost node, but only if no other instance of the store has run since it was copied"
+
 // CheckCopy returns ErrDiskBehind once the outdatedTicks of an outdated copy have elapsed.
 func (t *Table) CheckCopy() error {
 	t.mutex.Lock()
@@ -24,6 +28,30 @@ func (t *Table) CheckCopy() error {
 		return nil
 	}
 	return t.outdatedError
+}
+
+// IsOutdatedCopy reports whether another copy has heard of writes that the local copy lacks.
+func (t *Table) IsOutdatedCopy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.outdatedError != nil
+}
+
+// ListMissingAddresses returns the addresses of the stores that have yet to verify the disk.
+func (t *Table) ListMissingAddresses() (addresses []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.listMissingWitnesses() {
+		addresses = append(addresses, p.GetAddress())
+	}
+	return addresses
+}
+
+// SetAddresses supplies the addresses of the stores that are silent.
+func (t *Table) SetAddresses(stores []*wire.StoreAddress) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.receiveMovedStores(stores)
 }
 
 // IsDiscardedCopy reports whether every store started on a copy, and p has reported its own to be outdated. Such a cluster
@@ -92,8 +120,8 @@ func (t *Table) contactMissingWitnesses() {
 		}
 	}
 	if len(addresses) > 0 && t.tickCount%copyWarningTicks == verificationTicks {
-		t.config.Logger.Warn("the store is a copy, which may be outdated, and counts toward no majority until the other stores have checked it", "missing_nodes", addresses,
-			"remedy", "start those nodes with their data; or, if the original has not run since it was copied, delete store/"+engine.CopyMarkerName+" and restart")
+		t.config.Logger.Warn("the store may be an outdated copy, since its files or its address are new, or it had no inventory; it counts toward no majority until the other stores have checked it", "missing_nodes", addresses,
+			"remedy", CopyRemedy)
 	}
 }
 

@@ -114,6 +114,15 @@ func (i *Identity) RequireVersion(d *disk.Disk, version clusterversion.Version) 
 	}
 }
 
+// GetAddress returns the address at which the store last served, or "" if that is unknown.
+func (i *Identity) GetAddress() string { return i.stored.Address }
+
+// SetAddress changes GetAddress in the disk's batch. It must not run concurrently with that method, or with RequireVersion.
+func (i *Identity) SetAddress(d *disk.Disk, address string) {
+	i.stored.Address = address
+	d.Put(keys.StoreIdentity, i.stored)
+}
+
 // GetStoreID returns the id that the disk got when it was formatted.
 func (i *Identity) GetStoreID() uint64 { return i.stored.StoreId }
 

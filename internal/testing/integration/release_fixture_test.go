@@ -164,8 +164,14 @@ func startClusterInDirectory(t *testing.T, options localcluster.Options) *localc
 	return cluster
 }
 
-// startReleaseCluster starts the cluster in directory. It waits for other processes that use the same ports.
+// startReleaseCluster starts the cluster in directory.
 func startReleaseCluster(t *testing.T, directory string, serverCount int) *localcluster.Cluster {
+	lockReleasePorts(t)
+	return startClusterInDirectory(t, localcluster.Options{DataDirectory: directory, ServerCount: serverCount})
+}
+
+// lockReleasePorts waits for other processes that use the ports of the fixtures, and keeps those out until the test ends.
+func lockReleasePorts(t *testing.T) {
 	var lock net.PacketConn
 	var err error
 	require.Eventually(t, func() bool {
@@ -173,7 +179,6 @@ func startReleaseCluster(t *testing.T, directory string, serverCount int) *local
 		return err == nil
 	}, 10*testTimeout, 20*time.Millisecond, "another test uses %s", releaseAddress)
 	t.Cleanup(func() { _ = lock.Close() })
-	return startClusterInDirectory(t, localcluster.Options{DataDirectory: directory, ServerCount: serverCount})
 }
 
 // restartCluster kills all nodes, and starts them again.

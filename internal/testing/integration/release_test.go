@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -266,13 +265,17 @@ func TestReleaseDataDirectoryOpensAfterItsRequestsExpire(t *testing.T) {
 func TestReleaseDataDirectoryOpensWithOneStoreLost(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
 		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "cluster", "storage-3")))
-		for _, name := range []string{"storage-1", "storage-2"} { // an extracted store is a copy, and would wait for the third
-			store, err := engine.OpenPebble(filepath.Join(f.directory, "cluster", name, "store"), engine.PebbleOptions{})
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(store.AcceptCopy(), store.Close()))
-		}
 		f.setClockAfterKill(upgradeDelay)
-		f.openDataDirectory()
+		// An extracted store is a copy, and would wait for the third.
+		directory, adoptionResult := filepath.Join(f.directory, "cluster"), make(chan error, 1)
+		lockReleasePorts(t)
+		go func() {
+			_, err := runCommand(t, "cluster", "adopt", "--assume-current", "--data-dir", directory, "--timeout", testTimeout.String())
+			adoptionResult <- err
+		}()
+		f.cluster = startClusterInDirectory(t, localcluster.Options{DataDirectory: directory, ServerCount: 2})
+		require.NoError(t, <-adoptionResult)
+		f.connect()
 		f.requireRows()
 		f.requireJobsRunOnce()
 		f.requireStoredReplies(hasNoHome)
