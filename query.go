@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/readset/readset/internal/server/codec"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -19,11 +21,22 @@ type Index[Row any] struct {
 	position int // in tableBinding.indexes
 }
 
-// NewIndex declares an index on JSON field names.
+// NewIndex declares an index on JSON field names. A name may be a path into nested structs, such as "drop.zip". One field
+// may be a slice, whose elements Selection.Contains finds.
 func (t *Table[Row]) NewIndex(name string, fields ...string) *Index[Row] {
-	t.checkKeyFields(fields)
+	return t.declareIndex(schema.IndexDefinition{Name: name, Fields: fields})
+}
+
+// NewUniqueIndex is NewIndex for fields that no two rows may share: a write of a duplicate fails. A row in which one of the
+// fields is nil is never a duplicate.
+func (t *Table[Row]) NewUniqueIndex(name string, fields ...string) *Index[Row] {
+	return t.declareIndex(schema.IndexDefinition{Name: name, Fields: fields, IsUnique: true})
+}
+
+func (t *Table[Row]) declareIndex(declared schema.IndexDefinition) *Index[Row] {
+	t.checkKeyFields(declared.Fields)
 	definition := &t.declaration.definition
-	definition.Indexes = append(definition.Indexes, schema.IndexDefinition{Name: name, Fields: fields})
+	definition.Indexes = append(definition.Indexes, declared)
 	return &Index[Row]{table: t, position: len(definition.Indexes)}
 }
 
@@ -48,40 +61,73 @@ type Selection[Row any] struct {
 
 // Eq selects the rows whose next index fields equal values. nil matches an absent field.
 func (s Selection[Row]) Eq(values ...any) Selection[Row] {
-	if s.query.Lower.Kind != table.Unbounded || s.query.Upper.Kind != table.Unbounded {
-		return s.fail(errors.New("call Eq before Gt, Gte, Lt and Lte"))
+	var buffer [4]value.Value
+	converted, err := appendKey(buffer[:0], values)
+	s.reserveConditions(len(converted))
+	for _, component := range converted {
+		s.query.Conditions = append(s.query.Conditions, index.Condition{Value: component})
 	}
-	equal, err := appendKey(slices.Grow(slices.Clip(s.query.Equal), len(values)), values)
-	s.query.Equal = equal
 	return s.fail(err)
+}
+
+// In selects the rows whose next index field equals one of values, which may also be a single slice. The rows are merged in
+// the order of the fields that follow the last Eq, In or Contains.
+func (s Selection[Row]) In(values ...any) Selection[Row] {
+	if len(values) == 1 && reflect.ValueOf(values[0]).Kind() == reflect.Slice {
+		list := reflect.ValueOf(values[0])
+		values = make([]any, list.Len())
+		for valueIndex := range values {
+			values[valueIndex] = list.Index(valueIndex).Interface()
+		}
+	}
+	converted, err := appendKey(make([]value.Value, 0, len(values)), values)
+	s.reserveConditions(1)
+	s.query.Conditions = append(s.query.Conditions, index.Condition{Operator: index.In, Values: converted})
+	return s.fail(err)
+}
+
+// Contains selects the rows whose next index field, a slice, has element. Each query of an index on a slice needs it.
+func (s Selection[Row]) Contains(element any) Selection[Row] {
+	converted, err := codec.ConvertKey(element)
+	s.reserveConditions(1)
+	s.query.Conditions = append(s.query.Conditions, index.Condition{Operator: index.Contains, Value: converted})
+	return s.fail(err)
+}
+
+// reserveConditions lets s append conditionCount conditions without changing the Selection that it was copied from.
+func (s *Selection[Row]) reserveConditions(conditionCount int) {
+	if s.query.Lower.Kind != index.Unbounded || s.query.Upper.Kind != index.Unbounded {
+		*s = s.fail(errors.New("call Eq before Gt, Gte, Lt and Lte, and likewise In and Contains"))
+	}
+	s.query.Conditions = slices.Grow(slices.Clip(s.query.Conditions), conditionCount)
 }
 
 // Gt selects the rows whose next index field is greater than bound.
 func (s Selection[Row]) Gt(bound any) Selection[Row] {
-	err := setBound(&s.query.Lower, table.Exclusive, bound)
+	err := setBound(&s.query.Lower, index.Exclusive, bound)
 	return s.fail(err)
 }
 
 // Gte selects the rows whose next index field is at least bound.
 func (s Selection[Row]) Gte(bound any) Selection[Row] {
-	err := setBound(&s.query.Lower, table.Inclusive, bound)
+	err := setBound(&s.query.Lower, index.Inclusive, bound)
 	return s.fail(err)
 }
 
 // Lt selects the rows whose next index field is less than bound.
 func (s Selection[Row]) Lt(bound any) Selection[Row] {
-	err := setBound(&s.query.Upper, table.Exclusive, bound)
+	err := setBound(&s.query.Upper, index.Exclusive, bound)
 	return s.fail(err)
 }
 
 // Lte selects the rows whose next index field is at most bound.
 func (s Selection[Row]) Lte(bound any) Selection[Row] {
-	err := setBound(&s.query.Upper, table.Inclusive, bound)
+	err := setBound(&s.query.Upper, index.Inclusive, bound)
 	return s.fail(err)
 }
 
-func setBound(target *table.Bound, kind table.BoundKind, bound any) (err error) {
-	if target.Kind != table.Unbounded {
+func setBound(target *index.Bound, kind index.BoundKind, bound any) (err error) {
+	if target.Kind != index.Unbounded {
 		return errors.New("a range has at most one lower and one upper bound")
 	}
 	target.Kind = kind

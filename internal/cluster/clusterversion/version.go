@@ -20,6 +20,8 @@ const (
 	Versioned
 	// LargeRegions adds resumable snapshots, and so lets a region grow beyond one bucket.
 	LargeRegions
+	// IndexKinds means that every server maintains unique indexes, and indexes with nested or array fields.
+	IndexKinds
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -239,7 +239,7 @@ func (b *importBatch) queueKey(fields []value.Value) error {
 			return err
 		}
 	}
-	return b.session.AddPrefetch(b.table, b.table.GetPrimaryKey(fields))
+	return cmp.Or(b.session.AddPrefetch(b.table, b.table.GetPrimaryKey(fields)), b.session.AddEntryPrefetch(b.table, fields))
 }
 
 func (b *importBatch) writeRow(session *table.Session, given []value.Value, counts *ImportResult) error {

@@ -92,7 +92,7 @@ func (s *backfillStep) listRows(at kv.Stamp, span kv.Span) (kv.ReadResult, error
 	return rows, err
 }
 
-func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, changed *schema.Table) (entries []kv.Pair, err error) {
+func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, changed *schema.Table) ([]kv.Pair, error) {
 	listed, err := s.listRows(at, changed.Primary.GetSpan())
 	if err != nil {
 		return nil, err
@@ -102,23 +102,16 @@ func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, chan
 		keys[position] = row.Key
 	}
 	s.progress.ResumeKey = listed.ResumeKey
-	byteCount := 0
+	batch := table.Backfill{Table: changed}
 	var rowErr error
 	err = s.visitRows(snapshot, keys, func(key, row []byte) bool {
-		if byteCount >= backfillBytes {
+		if batch.ByteCount >= backfillBytes {
 			s.progress.ResumeKey = key
 			return false
 		}
-		entryCount := len(entries)
-		if entries, rowErr = table.BackfillRow(entries, changed, kv.Pair{Key: key, Value: row}); rowErr != nil {
-			return false
-		}
+		rowErr = batch.AddRow(kv.Pair{Key: key, Value: row})
 		s.progress.RowCount++
-		byteCount += len(key) + len(row)
-		for _, entry := range entries[entryCount:] {
-			byteCount += len(entry.Key)
-		}
-		return true
+		return rowErr == nil
 	})
 	if err := errors.Join(err, rowErr); err != nil {
 		return nil, err
@@ -127,7 +120,7 @@ func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, chan
 		s.progress.ResumeKey, s.progress.EndKey = nil, nil
 		s.progress.DoneTableCount++
 	}
-	return entries, nil
+	return batch.Finish(snapshot)
 }
 
 // visitRows calls visit for each of the sorted keys that still has a row, until it returns false. A range is cheaper than its

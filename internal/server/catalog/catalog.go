@@ -281,7 +281,7 @@ var errVersionTaken = errors.New("another record has this catalog version")
 // that version. The writes of listWrites, which may be nil, are committed with the record.
 // If ctx ends while storage delays that commit, base stays current.
 func (c *Catalog) publish(ctx context.Context, base *program, next record, listWrites mutation.Body) (version uint64, err error) {
-	next.FormatVersion = recordFormatVersion
+	next.FormatVersion = next.getFormatVersion()
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
 	// Versions increase, because this one is issued after base became current.
 	at, err := c.Store.GetFreshStamp(storageTimeout)

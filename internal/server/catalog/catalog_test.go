@@ -310,10 +310,10 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 
 func TestNewerRecordFormatIsRefused(t *testing.T) {
 	c := newCluster(t)
-	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":4,"active":[]}`)})
+	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":99,"active":[]}`)})
 	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
 	_, err := c.startNode().Call("items:version", "")
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 99")
 }
 
 // lostSpanStore counts the reads that would wait for span until a timeout of several seconds.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
@@ -14,6 +15,9 @@ import (
 
 // maxLoadPause is the longest load of a bundle for which calls wait after a deploy. A slower bundle is loaded in advance.
 const maxLoadPause = 250 * time.Millisecond
+
+// clusterVersionTimeout covers the delay after which the cluster version follows the last upgraded process.
+const clusterVersionTimeout = 20 * time.Second
 
 // Deployment describes the code that a deploy made current.
 type Deployment struct {
@@ -69,7 +73,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		if err != nil {
 			return release{}, err
 		}
-		return completeRelease(next, current, definition, next.Go.Tables)
+		return c.completeRelease(next, current, definition, next.Go.Tables)
 	}
 	started := &rollout{
 		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
@@ -87,7 +91,7 @@ func newRefusal(format string, arguments ...any) error {
 }
 
 // completeRelease gives next the tables of definition, and those of the other language's code.
-func completeRelease(next release, current *record, definition schema.Definition, otherTables []string) (release, error) {
+func (c *Catalog) completeRelease(next release, current *record, definition schema.Definition, otherTables []string) (release, error) {
 	for _, name := range next.Go.Functions {
 		if next.TypeScript.hasFunction(name) {
 			return release{}, newRefusal("function %q is defined both in Go and in TypeScript", name)
@@ -107,6 +111,26 @@ func completeRelease(next release, current *record, definition schema.Definition
 	if err := merged.Verify(); err != nil {
 		return release{}, newRefusal("%v", err)
 	}
+	if name := merged.FindExtendedIndex(); name != "" {
+		if err := c.checkClusterVersion(clusterversion.IndexKinds, "index "+name+", which is unique or has a nested or array field,"); err != nil {
+			return release{}, err
+		}
+	}
 	next.Layout = current.Active.Layout.Evolve(merged)
 	return next, next.checkSize()
+}
+
+// checkClusterVersion refuses a deploy with a feature that a process of the cluster may lack.
+func (c *Catalog) checkClusterVersion(required clusterversion.Version, feature string) error {
+	if current := c.Store.GetClusterVersion(); current < required {
+		return &earlyRefusal{clusterVersionTimeout, newRefusal("nothing was deployed: %s needs cluster version %d, and the cluster has version %d; "+
+			"that rises once all storage nodes and servers are upgraded, as readset status shows", feature, required, current)}
+	}
+	return nil
+}
+
+// earlyRefusal stands only if its cause lasts for timeout after the start of the deploy.
+type earlyRefusal struct {
+	timeout time.Duration
+	error
 }

@@ -223,5 +223,8 @@ func (l *changeList) compareTables(subject string, previous, next schema.TableLa
 		if !slices.Equal(previous.Fields, next.Fields) {
 			l.addChanged(subject, "is rebuilt on "+strings.Join(next.Fields, ", "), false)
 		}
+		if previous.IsUnique != next.IsUnique {
+			l.addChanged(subject, map[bool]string{true: "becomes unique", false: "stops being unique"}[next.IsUnique], previous.IsUnique)
+		}
 	})
 }

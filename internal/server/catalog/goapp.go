@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -97,9 +98,6 @@ func (c *Catalog) DeployGoVersion(ctx context.Context, name string, options Depl
 	started := &rollout{Catalog: c, DeployOptions: options, localStartTime: time.Now()}
 	started.plan = func(base *program, at kv.Stamp) (release, error) {
 		version, err := c.resolveGoVersion(name, base.record, at)
-		if errors.Is(err, errNoWaitingServer) && time.Since(started.localStartTime) > 2*announcementInterval {
-			err = newRefusal("nothing was deployed: %v", err)
-		}
 		if err != nil {
 			return release{}, err
 		}
@@ -131,9 +129,6 @@ func (c *Catalog) InitializeCluster(ctx context.Context) error {
 	}
 }
 
-// errNoWaitingServer is retried at first, since a server that has just started or been replaced has yet to announce itself.
-var errNoWaitingServer = errors.New("no server is waiting")
-
 // resolveGoVersion returns the only full version that name matches, among the active version and the waiting versions.
 func (c *Catalog) resolveGoVersion(name string, stored *record, at kv.Stamp) (string, error) {
 	waiting, err := c.listWaitingVersions(at)
@@ -152,7 +147,9 @@ func (c *Catalog) resolveGoVersion(name string, stored *record, at kv.Stamp) (st
 	}
 	switch matches = slices.DeleteFunc(matches, func(version string) bool { return !strings.HasPrefix(version, name+"+") }); len(matches) {
 	case 0:
-		return "", fmt.Errorf("%w with Go version %q; start one, and see its /readyz. The waiting versions are %q", errNoWaitingServer, name, waiting)
+		// A server that has just started or been replaced has yet to announce itself.
+		return "", &earlyRefusal{2 * announcementInterval, newRefusal("nothing was deployed: no server is waiting with Go version %q; "+
+			"start one, and see its /readyz. The waiting versions are %q", name, waiting)}
 	case 1:
 		return matches[0], nil
 	}
@@ -167,12 +164,15 @@ func (c *Catalog) planGoRelease(version string, stored *record, at kv.Stamp, opt
 		return active, nil
 	}
 	manifest, err := c.findGoManifest(version, stored, at)
+	if err == nil && active.Go.isLegacy() { // a server of that version would write rows that nothing checks
+		err = c.checkClusterVersion(clusterversion.Versioned, "the first upgrade of this Go app")
+	}
 	if err != nil {
 		return release{}, err
 	}
 	declared := manifest.selectDeclarations(&active.Go)
 	next := release{Go: manifest.Component, TypeScript: active.TypeScript, comparedGoSignatures: declared.ComparedSignatures}
-	next, err = completeRelease(next, stored, declared.Definition, active.TypeScript.Tables)
+	next, err = c.completeRelease(next, stored, declared.Definition, active.TypeScript.Tables)
 	skipsCheck := active.ID == 0 || active.Go.isLegacy() && options.AllowsUnreadableRows
 	if err == nil && !skipsCheck {
 		next.Layout.LastIndexID++

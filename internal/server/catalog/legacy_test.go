@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -118,6 +120,17 @@ func TestFirstGoUpgradeChecksAValueThatIsImportedAfterItsScan(t *testing.T) {
 		require.NoError(t, err)
 	})
 	require.ErrorContains(t, node.DeployGoApp(t.Context(), false), "must be stored as it decodes")
+}
+
+func TestFirstGoUpgradeWaitsUntilNoOldServerCanRun(t *testing.T) {
+	runWithVirtualClock(t, func(c *cluster) {
+		c.store.SetClusterVersion(clusterversion.Initial)
+		c.writeFormatVersion1Release()
+		app := newItemApp[typedItem[string]]("2", "id")
+		c.requireRefusedApp(app, "needs cluster version")
+		time.AfterFunc(6*time.Second, func() { c.store.SetClusterVersion(clusterversion.Versioned) })
+		c.mustDeployApp(app, false)
+	})
 }
 
 func TestSecondGoUpgradeChecksRowsExactly(t *testing.T) {

@@ -171,7 +171,8 @@ func (r *record) listIndexIDs() []uint64 {
 }
 
 func getIndexSpan(id uint64) kv.Span {
-	return (&schema.Index{Prefix: schema.GetIndexPrefix(id)}).GetSpan()
+	prefix := schema.GetIndexPrefix(id)
+	return kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}
 }
 
 // readFresh reads the start of span past the cache.

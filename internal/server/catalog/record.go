@@ -21,9 +21,12 @@ import (
 const (
 	// Version 2 added component.Signatures and schema.GoConstraint. Version 1 is read as it is.
 	recordFormatVersion = 2
-	// pausedFormatVersion is read as version 2. Release d8c76a2 stored it during the first upgrade of a Go app.
-	pausedFormatVersion = 3
-	storageTimeout      = 10 * time.Second
+	// Version 3 is read as version 2. Release d8c76a2 stored it during the first upgrade of a Go app.
+
+	// indexKindsFormatVersion is used only with an index that earlier releases would maintain wrongly, as after a restore.
+	indexKindsFormatVersion = 4
+
+	storageTimeout = 10 * time.Second
 
 	// MaxBundleBytes limits a TypeScript bundle, which is stored in one transaction.
 	MaxBundleBytes   = 24 << 20
@@ -100,6 +103,21 @@ func newComponent(version string, code Code) component {
 func (c *component) hasFunction(name string) bool {
 	_, exists := slices.BinarySearch(c.Functions, name)
 	return exists
+}
+
+func (r *release) findExtendedIndex() string {
+	if r == nil {
+		return ""
+	}
+	return r.Layout.GetDefinition().FindExtendedIndex()
+}
+
+// getFormatVersion returns the lowest format version that has the content of r.
+func (r *record) getFormatVersion() int {
+	if r.Active.findExtendedIndex() != "" || r.Target.findExtendedIndex() != "" {
+		return indexKindsFormatVersion
+	}
+	return recordFormatVersion
 }
 
 func (r *record) compileSchema() *schema.Schema {
@@ -183,9 +201,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	var decoded record
 	err = json.Unmarshal(encoded, &decoded)
-	if decoded.FormatVersion > pausedFormatVersion {
+	if decoded.FormatVersion > indexKindsFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
-			"only up to version %d; upgrade it", decoded.FormatVersion, pausedFormatVersion)
+			"only up to version %d; upgrade it", decoded.FormatVersion, indexKindsFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog record: %w", err)

@@ -63,11 +63,14 @@ func (r *rollout) advanceUntilDone(ctx context.Context) error {
 	for lastSuccessTime := time.Now(); ; {
 		delay, err := r.advance(ctx)
 		_, isRefusal := errors.AsType[*function.Error](err)
+		early, isEarly := errors.AsType[*earlyRefusal](err)
 		switch {
 		case r.isDone:
 			return nil
 		case err == nil || errors.Is(err, kv.ErrCatalogChanged):
 			lastSuccessTime = time.Now()
+		case isEarly && time.Since(r.localStartTime) > early.timeout:
+			return early.error
 		case isRefusal || errors.Is(err, kv.ErrInvalid) || time.Since(lastSuccessTime) > MaxOutage:
 			return err
 		default:

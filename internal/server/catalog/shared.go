@@ -58,8 +58,8 @@ func (l *changeList) compareSharedTable(declared, proposed schema.TableDefinitio
 		if position < 0 {
 			continue
 		}
-		if !slices.Equal(index.Fields, proposed.Indexes[position].Fields) {
-			return newRefusal("the deployed TypeScript bundle declares index %s.%s on other fields; "+
+		if !index.Equal(proposed.Indexes[position]) {
+			return newRefusal("the deployed TypeScript bundle declares index %s.%s on other fields or with other options; "+
 				"give the new index another name", declared.Name, index.Name)
 		}
 		keptIndexes = append(keptIndexes, index)

@@ -50,8 +50,10 @@ func (t Typed[T]) BindTable(table *schema.Table) (*RowCodec[T], error) {
 		bound.targets[column.ID] = target{member.offset, member.codec.kind, member.codec, member.codec.callsDecoder}
 	}
 	for _, index := range append([]*schema.Index{table.Primary}, table.Indexes...) {
-		for _, column := range index.Columns {
-			bound.targets[column.ID].callsDecoder = false
+		for _, indexed := range index.Fields {
+			if len(indexed.Path) == 0 && !indexed.IsArray {
+				bound.targets[indexed.ColumnID].callsDecoder = false
+			}
 		}
 	}
 	return bound, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -70,8 +71,12 @@ func (c *Codec) BuildRowFields() ([]schema.Field, error) {
 // requires of each value to fields, a result of BuildRowFields.
 func (c *Codec) DeclareKeyField(name string, fields []schema.Field) error {
 	switch member := c.findField(name); {
+	case strings.Contains(name, "."):
+		return c.checkIndexedPath(name, strings.Split(name, "."))
 	case member == nil || name == schema.GeneratedKeyField:
 		return nil
+	case member.codec.dereference().isList():
+		return member.codec.checkIndexedPath(name, nil)
 	case !isScalar(member.codec.dereference().kind):
 		return fmt.Errorf("field %q of type %v must be a string, bool, integer or float64", name, member.codec.goType)
 	case member.codec.kind != reflect.Pointer && (member.isOmitEmpty || member.isOmitZero):
@@ -85,6 +90,44 @@ func (c *Codec) DeclareKeyField(name string, fields []schema.Field) error {
 		}
 	}
 	return nil
+}
+
+// checkIndexedPath is DeclareKeyField for a nested or array field called name, which is at path in the type. It leaves an
+// undeclared path to the schema.
+func (c *Codec) checkIndexedPath(name string, path []string) error {
+	c = c.dereference()
+	if len(path) == 0 {
+		indexed := c
+		if c.isList() {
+			indexed = c.element
+		}
+		if !isScalar(indexed.kind) || indexed.callsDecoder {
+			return fmt.Errorf("field %q of type %v must be a string, bool, integer or float64 without an unmarshaler, or a slice of those", name, c.goType)
+		}
+		return nil
+	}
+	if c.getStoredKind() == reflect.Map {
+		return c.element.checkIndexedPath(name, path[1:])
+	}
+	member := c.findField(path[0])
+	if member == nil {
+		return nil
+	}
+	kind, isOmitted := member.codec.goType.Kind(), member.isOmitEmpty || member.isOmitZero
+	switch {
+	case member.isQuoted:
+		return fmt.Errorf(`field %q has the tag option "string", so it would not sort by its value`, name)
+	case isOmitted && isScalar(kind) || member.isOmitZero && kind == reflect.Struct:
+		return fmt.Errorf("field %q is omitted with the zero value of %q, so a query for that value would find nothing; "+
+			"make it a pointer or remove the tag option", name, member.name)
+	case !isOmitted && kind == reflect.Pointer && isScalar(member.codec.element.kind):
+		return fmt.Errorf("field %q stores nil as null, so a query for nil would find nothing; add the tag option omitzero", name)
+	}
+	return member.codec.checkIndexedPath(name, path[1:])
+}
+
+func (c *Codec) isList() bool {
+	return c.getStoredKind() == reflect.Slice || c.getStoredKind() == reflect.Array
 }
 
 func (c *Codec) dereference() *Codec {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
 
 type appReport struct {
@@ -25,8 +26,10 @@ type fieldDescription struct {
 }
 
 type indexDescription struct {
-	Name   string   `json:"name"`
-	Fields []string `json:"fields"`
+	Name       string             `json:"name"`
+	Fields     []fieldDescription `json:"fields"` // an array field has the type of its elements
+	IsUnique   bool               `json:"unique"`
+	ArrayField string             `json:"arrayField,omitempty"`
 }
 
 type functionDescription struct {
@@ -61,11 +64,19 @@ func describeTable(table *schema.Table) tableDescription {
 		}
 	}
 	for _, index := range listIndexes(table) {
-		var fields []string
-		for _, column := range index.Columns {
-			fields = append(fields, column.Name)
+		described.Indexes = append(described.Indexes, describeIndex(index))
+	}
+	return described
+}
+
+func describeIndex(index *schema.Index) indexDescription {
+	described := indexDescription{Name: index.Name, IsUnique: index.IsUnique}
+	for _, field := range index.Fields {
+		validator, _ := field.Type.(*schema.Validator)
+		described.Fields = append(described.Fields, fieldDescription{field.Name, validator.Type, field.Kinds.Has(value.Absent)})
+		if field.IsArray {
+			described.ArrayField = field.Name
 		}
-		described.Indexes = append(described.Indexes, indexDescription{index.Name, fields})
 	}
 	return described
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -70,8 +71,12 @@ func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArgu
 	if selection.Index, err = source.FindIndex(arguments.Index); err != nil {
 		return nil, err
 	}
-	for _, tree := range arguments.Equal {
-		selection.Equal = append(selection.Equal, value.ConvertTree(tree))
+	for fieldIndex, tree := range arguments.Equal {
+		condition := index.Condition{Value: value.ConvertTree(tree)}
+		if fields := selection.Index.Fields; fieldIndex < len(fields) && fields[fieldIndex].IsArray {
+			condition.Operator = index.Contains
+		}
+		selection.Conditions = append(selection.Conditions, condition)
 	}
 	page := []byte(`{"rows":[`)
 	end, err := session.Paginate(&selection, table.PageRequest{ItemCount: rowPageSize, Cursor: arguments.Cursor}, func(row value.Row) (bool, error) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
-
-	"github.com/readset/readset/internal/server/value"
 )
 
 // Names that the system defines.
@@ -40,12 +38,6 @@ type TableDefinition struct {
 	Fields     []Field           `json:"fields"`
 	PrimaryKey []string          `json:"primaryKey,omitempty"`
 	Indexes    []IndexDefinition `json:"indexes,omitempty"`
-}
-
-// IndexDefinition declares an index that is ordered by Fields, then by the primary key.
-type IndexDefinition struct {
-	Name   string   `json:"name"`
-	Fields []string `json:"fields"`
 }
 
 // ParseDefinition parses and verifies the JSON form of a schema.
@@ -107,7 +99,7 @@ func (t *TableDefinition) verify() error {
 	if err := verifyFields(t.Fields, 1); err != nil {
 		return err
 	}
-	if err := t.verifyKey(t.getPrimaryKey(), false); err != nil {
+	if err := t.verifyKey(t.getPrimaryKey(), true); err != nil {
 		return fmt.Errorf("primary key: %w", err)
 	}
 	if len(t.Indexes) > MaxIndexCount {
@@ -119,27 +111,8 @@ func (t *TableDefinition) verify() error {
 			return fmt.Errorf("index name %q is already in use", index.Name)
 		}
 		names = append(names, index.Name)
-		if err := errors.Join(verifyIdentifier(index.Name), t.verifyKey(index.Fields, true)); err != nil {
+		if err := errors.Join(verifyIdentifier(index.Name), t.verifyKey(index.Fields, false)); err != nil {
 			return fmt.Errorf("index %q: %w", index.Name, err)
-		}
-	}
-	return nil
-}
-
-func (t *TableDefinition) verifyKey(names []string, allowsOptional bool) error {
-	if len(names) == 0 || len(names) > MaxKeyFieldCount {
-		return fmt.Errorf("has %d fields, expected 1 to %d", len(names), MaxKeyFieldCount)
-	}
-	for index, name := range names {
-		switch field := findField(t.getAllFields(), name); {
-		case field == nil:
-			return fmt.Errorf("field %q is not declared", name)
-		case slices.Contains(names[:index], name):
-			return fmt.Errorf("field %q is listed twice", name)
-		case field.IsOptional && !allowsOptional:
-			return fmt.Errorf("field %q must not be optional", name)
-		case field.Validator.GetKinds().Has(value.Composite):
-			return fmt.Errorf("field %q may hold an array or object, which has no order", name)
 		}
 	}
 	return nil

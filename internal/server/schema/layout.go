@@ -40,7 +40,7 @@ func (l Layout) ListIndexIDs() []uint64 {
 
 // Evolve returns the layout of a verified definition that succeeds l. A table keeps its id while
 // its name and primary key stay the same, a column while its name does, and an index while its
-// fields do.
+// entries do.
 func (l Layout) Evolve(definition Definition) Layout {
 	next := Layout{LastIndexID: l.LastIndexID}
 	allocateID := func() uint64 {
@@ -62,7 +62,7 @@ func (l Layout) Evolve(definition Definition) Layout {
 			Columns:    assignColumns(previous.Columns, table.getAllFields()),
 		}
 		for _, index := range table.Indexes {
-			id := previous.findIndexID(index.Fields, layout.IndexIDs)
+			id := previous.findIndexID(&table, index, layout.IndexIDs)
 			if id == 0 {
 				id = allocateID()
 			}
@@ -73,10 +73,10 @@ func (l Layout) Evolve(definition Definition) Layout {
 	return next
 }
 
-// findIndexID returns the id of an index on fields that is not in usedIDs, or 0.
-func (t *TableLayout) findIndexID(fields []string, usedIDs []uint64) uint64 {
+// findIndexID returns the id of an index that has the entries of declared in successor and is not in usedIDs, or 0.
+func (t *TableLayout) findIndexID(successor *TableDefinition, declared IndexDefinition, usedIDs []uint64) uint64 {
 	for position, id := range t.IndexIDs {
-		if slices.Equal(t.Definition.Indexes[position].Fields, fields) && !slices.Contains(usedIDs, id) {
+		if t.Definition.hasSameEntries(t.Definition.Indexes[position], successor, declared) && !slices.Contains(usedIDs, id) {
 			return id
 		}
 	}

@@ -43,19 +43,10 @@ type Table struct {
 type Column struct {
 	Field
 	ID    int
-	Kinds KindSet // includes value.Absent if the field is optional
+	Kinds value.KindSet // includes value.Absent if the field is optional
 
 	needsGoCode bool // a value must pass CheckGoValue
 	isQueued    bool // without CheckGoValue, a value goes to Change.QueuePrefix instead of failing
-}
-
-// Index is the primary index, whose values are the rows, or a secondary index.
-type Index struct {
-	Name  string
-	Table *Table
-	// Columns is the sort order. In a secondary index it ends with the whole primary key.
-	Columns []*Column
-	Prefix  []byte // of every key
 }
 
 // Target is the schema that is being deployed.
@@ -133,16 +124,9 @@ func compileTable(layout *TableLayout) *Table {
 		table.columnsByName[field.Name] = &table.Columns[id]
 		table.labels[id] = string(value.AppendString(nil, field.Name)) + ":"
 	}
-	compileIndex := func(name string, id uint64, fields []string) *Index {
-		index := &Index{Name: name, Table: table, Prefix: GetIndexPrefix(id)}
-		for _, field := range slices.Concat(fields, definition.getPrimaryKey()) {
-			index.Columns = append(index.Columns, table.columnsByName[field])
-		}
-		return index
-	}
-	table.Primary = compileIndex(PrimaryIndexName, layout.PrimaryID, nil)
+	table.Primary = table.compileIndex(definition, IndexDefinition{Name: PrimaryIndexName}, layout.PrimaryID)
 	for position, index := range definition.Indexes {
-		table.Indexes = append(table.Indexes, compileIndex(index.Name, layout.IndexIDs[position], index.Fields))
+		table.Indexes = append(table.Indexes, table.compileIndex(definition, index, layout.IndexIDs[position]))
 	}
 	return table
 }
@@ -296,18 +280,3 @@ func getField(fields []value.Value, id int) *value.Value {
 	}
 	return &value.Value{}
 }
-
-// AppendKey appends the key in the index of the row that has fields.
-func (i *Index) AppendKey(dst []byte, fields []value.Value) []byte {
-	dst = append(dst, i.Prefix...)
-	for _, column := range i.Columns {
-		dst = getField(fields, column.ID).AppendKey(dst)
-	}
-	return dst
-}
-
-// GetSpan returns the keys of the index.
-func (i *Index) GetSpan() kv.Span { return kv.Span{Start: i.Prefix, End: kv.GetPrefixEnd(i.Prefix)} }
-
-// IsPrimary reports whether the values of the index are rows.
-func (i *Index) IsPrimary() bool { return i == i.Table.Primary }

@@ -112,13 +112,27 @@ func TestEvolveKeepsIDsAndNeverReusesLiveOnes(t *testing.T) {
 		}
 		return Definition{Tables: []TableDefinition{table}}
 	}
-	first := Layout{}.Evolve(define([]string{"id", "a", "b"}, IndexDefinition{"i", []string{"a"}}))
-	second := first.Evolve(define([]string{"c", "a", "id"}, IndexDefinition{"i", []string{"c"}}, IndexDefinition{"renamed", []string{"a"}}))
+	first := Layout{}.Evolve(define([]string{"id", "a", "b"}, IndexDefinition{Name: "i", Fields: []string{"a"}}))
+	second := first.Evolve(define([]string{"c", "a", "id"}, IndexDefinition{Name: "i", Fields: []string{"c"}}, IndexDefinition{Name: "renamed", Fields: []string{"a"}}))
 	require.Equal(t, []string{"id", "a", "", "c"}, second.Tables[0].Columns)
 	require.Equal(t, []uint64{1, 3, 2}, second.ListIndexIDs())
-	third := second.Evolve(define([]string{"id", "d"}, IndexDefinition{"i", []string{"d"}}))
+	third := second.Evolve(define([]string{"id", "d"}, IndexDefinition{Name: "i", Fields: []string{"d"}}))
 	require.Equal(t, []string{"id", "", "d", ""}, third.Tables[0].Columns)
 	require.Equal(t, []uint64{1, 4}, third.ListIndexIDs())
+}
+
+func TestIndexIsRebuiltIfItsEntriesChange(t *testing.T) {
+	define := func(validator *Validator, isUnique bool) Definition {
+		return Definition{Tables: []TableDefinition{{
+			Name: "t", Fields: []Field{{Name: "a", Validator: validator, IsOptional: true}},
+			Indexes: []IndexDefinition{{Name: "i", Fields: []string{"a"}, IsUnique: isUnique}},
+		}}}
+	}
+	text := &Validator{Type: TypeString}
+	first := Layout{}.Evolve(define(text, false))
+	require.Equal(t, []uint64{1, 2}, first.Evolve(define(&Validator{Type: TypeNumber}, false)).ListIndexIDs())
+	require.Equal(t, []uint64{1, 3}, first.Evolve(define(text, true)).ListIndexIDs())
+	require.Equal(t, []uint64{1, 3}, first.Evolve(define(&Validator{Type: TypeArray, Element: text}, false)).ListIndexIDs())
 }
 
 func FuzzValidator(f *testing.F) {

@@ -137,14 +137,8 @@ func findField(fields []Field, name string) *Field {
 	return nil
 }
 
-// KindSet is a set of value kinds.
-type KindSet uint8
-
-// Has reports whether kind is in the set.
-func (s KindSet) Has(kind value.Kind) bool { return s&(1<<kind) != 0 }
-
 // GetKinds returns the kinds of the values that the validator accepts.
-func (v *Validator) GetKinds() KindSet {
+func (v *Validator) GetKinds() value.KindSet {
 	switch v.Type {
 	case TypeAny:
 		return 1<<value.Null | 1<<value.Boolean | 1<<value.Number | 1<<value.String | 1<<value.Composite
@@ -159,7 +153,7 @@ func (v *Validator) GetKinds() KindSet {
 	case TypeLiteral:
 		return 1 << value.ConvertTree(v.Value).Kind
 	case TypeUnion:
-		var kinds KindSet
+		var kinds value.KindSet
 		for _, member := range v.Members {
 			kinds |= member.GetKinds()
 		}

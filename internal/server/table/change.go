@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,26 +23,14 @@ func (v *RowViolation) Error() string { return v.Text }
 
 const runningWritePrefix = "a running mutation wrote a row that violates it: "
 
-// BackfillRow checks an existing row against table.Change, and appends its entries in the new
-// indexes. The error is a *RowViolation, unless the row is corrupt.
-func BackfillRow(entries []kv.Pair, table *schema.Table, row kv.Pair) ([]kv.Pair, error) {
-	fields := make([]value.Value, len(table.Columns))
-	if err := value.Row(row.Value).Decode(fields); err != nil {
-		return nil, fmt.Errorf("table %q, key %q: %w", table.Name, row.Key, err)
-	}
-	entries, err := applyChange(entries, table, row.Key, nil, fields)
-	if err != nil {
-		return nil, newRowViolation(table, row.Value, err)
-	}
-	return entries, nil
-}
-
 // appendChangeWrites appends what table.Change adds to the write of the row in pairs[0].
-func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields []value.Value) ([]kv.Pair, error) {
-	extended, err := applyChange(pairs, table, pairs[0].Key, oldFields, fields)
+func (s *Session) appendChangeWrites(pairs []kv.Pair, table *schema.Table, change *rowChange) ([]kv.Pair, error) {
+	extended, err := s.applyChange(pairs, table, change)
 	switch {
 	case err == nil:
 		return extended, nil
+	case s.err != nil || s.exceedsReadLimit(): // the run failed, not the row
+		return nil, err
 	case table.Change.ViolationKey == nil:
 		return nil, schema.NewRedactedError(err, "table %q, under the schema that is being deployed", table.Name)
 	}
@@ -75,7 +64,7 @@ func (s *Session) appendQueueWrites(pairs []kv.Pair, table *schema.Table, oldFie
 	return pairs, nil
 }
 
-// CheckQueueEntry checks a value that appendQueueWrites wrote for one of tables. Its errors are those of BackfillRow.
+// CheckQueueEntry checks a value that appendQueueWrites wrote for one of tables. The error is a *RowViolation, unless the entry is corrupt.
 func CheckQueueEntry(tables []*schema.Table, entry []byte) error {
 	for _, table := range tables {
 		row, isMatch := bytes.CutPrefix(entry, table.Primary.Prefix)
@@ -94,13 +83,13 @@ func CheckQueueEntry(tables []*schema.Table, entry []byte) error {
 	return fmt.Errorf("a queued value belongs to no table: %w", value.ErrCorruptRow)
 }
 
-func applyChange(pairs []kv.Pair, table *schema.Table, rowKey []byte, oldFields, fields []value.Value) ([]kv.Pair, error) {
-	if fields != nil {
-		if err := table.CheckChange(fields); err != nil {
+func (s *Session) applyChange(pairs []kv.Pair, table *schema.Table, change *rowChange) ([]kv.Pair, error) {
+	if change.fields != nil {
+		if err := table.CheckChange(change.fields); err != nil {
 			return nil, err
 		}
 	}
-	return appendIndexWrites(pairs, table.Change.NewIndexes, rowKey, oldFields, fields)
+	return s.appendIndexWrites(pairs, table.Change.NewIndexes, change, true)
 }
 
 func newRowViolation(table *schema.Table, row value.Row, cause error) *RowViolation {
@@ -112,6 +101,10 @@ func newRowViolation(table *schema.Table, row value.Row, cause error) *RowViolat
 		component, _ := row.Get(column.ID)
 		key = append(component.AppendJSON(key), ',')
 	}
+	problem := function.GetMessage(cause)
+	if failure, ok := errors.AsType[*function.Error](cause); ok && failure.Detail != "" {
+		problem = failure.Detail
+	}
 	return &RowViolation{Text: fmt.Sprintf("table %q: %v; the row with primary key %s is %.*s",
-		table.Name, function.GetMessage(cause), value.CloseList(key, ']'), maxExampleLength, example)}
+		table.Name, problem, value.CloseList(key, ']'), maxExampleLength, example)}
 }

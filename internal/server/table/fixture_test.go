@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -19,8 +20,14 @@ const testSchema = `{"tables":[
 		{"name":"id","validator":{"type":"number"}},
 		{"name":"rate","validator":{"type":"number"}},
 		{"name":"truck","validator":{"type":"string"},"optional":true},
-		{"name":"note","validator":{"type":"any"},"optional":true}],
-	 "indexes":[{"name":"by_rate","fields":["depot","rate"]},{"name":"by_truck","fields":["truck"]}]},
+		{"name":"note","validator":{"type":"any"},"optional":true},
+		{"name":"drop","optional":true,"validator":{"type":"object","fields":[
+			{"name":"docks","validator":{"type":"array","element":{"type":"number"}},"optional":true},
+			{"name":"zip","validator":{"type":"union","members":[{"type":"string"},{"type":"null"}]},"optional":true}]}},
+		{"name":"tags","validator":{"type":"array","element":{"type":"string"}},"optional":true}],
+	 "indexes":[{"name":"by_rate","fields":["depot","rate"]},{"name":"by_truck","fields":["truck"]},
+		{"name":"by_zip","fields":["drop.zip"]},{"name":"by_tag","fields":["depot","tags","rate"]},
+		{"name":"one_per_zip","fields":["truck","drop.zip"],"unique":true},{"name":"one_per_dock","fields":["drop.docks","rate"],"unique":true}]},
 	{"name":"events","fields":[{"name":"text","validator":{"type":"string"}}]}]}`
 
 // The column ids of the table "loads".
@@ -30,6 +37,8 @@ const (
 	rateID
 	truckID
 	noteID
+	dropID
+	tagsID
 	loadColumnCount
 )
 
@@ -76,7 +85,24 @@ func (f *fixture) insertLoads(count int) {
 }
 
 func newLoad(depot string, id, rate int) []value.Value {
-	return []value.Value{value.NewString(depot), value.NewNumber(float64(id)), value.NewNumber(float64(rate)), {}, {}}
+	return []value.Value{value.NewString(depot), value.NewNumber(float64(id)), value.NewNumber(float64(rate)), {}, {}, {}, {}}
+}
+
+// selectDepots returns the range of an index that starts with the depot.
+func selectDepots(depots ...string) index.Range {
+	condition := index.Condition{Operator: index.In}
+	for _, depot := range depots {
+		condition.Values = append(condition.Values, value.NewString(depot))
+	}
+	return index.Range{Conditions: []index.Condition{condition}}
+}
+
+// isRateEntryRead reports whether the reads cover the entry of a load in the index by_rate.
+func (f *fixture) isRateEntryRead(depot string, id, rate int) bool {
+	fields := newLoad(depot, id, rate)
+	entries, err := f.loads.Indexes[0].Kind.AppendEntries(nil, fields, f.loads.Primary.AppendKey(nil, fields)[len(f.loads.Primary.Prefix):])
+	require.NoError(f.t, err)
+	return f.isRead(entries[0].Key)
 }
 
 func (f *fixture) decode(row value.Row) []value.Value {

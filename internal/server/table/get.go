@@ -1,7 +1,6 @@
 package table
 
 import (
-	"math"
 	"slices"
 
 	"github.com/readset/readset/internal/server/function"
@@ -68,8 +67,15 @@ func (s *Session) GetBatch(batch *KeyBatch, visit func(value.Row) error) error {
 
 // AddPrefetch checks a primary key as Get does, and queues its row for Prefetch.
 func (s *Session) AddPrefetch(table *schema.Table, key []value.Value) error {
-	if err := s.queued.AddKey(table, key); err != nil || len(s.queued.keys) < maxBatchSize {
+	if err := s.queued.AddKey(table, key); err != nil {
 		return err
+	}
+	return s.prefetchIfFull()
+}
+
+func (s *Session) prefetchIfFull() error {
+	if len(s.queued.keys) < maxBatchSize {
+		return nil
 	}
 	return s.Prefetch()
 }
@@ -95,50 +101,13 @@ func appendRowKey(dst []byte, table *schema.Table, key []value.Value) ([]byte, e
 		return nil, function.NewUsageError("the primary key of table %q has %d fields, got %d values",
 			table.Name, len(table.Primary.Columns), len(key))
 	}
-	return appendKeyPrefix(dst, table.Primary, key)
-}
-
-// appendKeyPrefix appends the prefix of the keys whose first fields equal values.
-func appendKeyPrefix(dst []byte, index *schema.Index, values []value.Value) ([]byte, error) {
-	start := len(dst)
-	dst = append(dst, index.Prefix...)
-	for position, component := range values {
-		if !isValidComponent(index, position, component) {
-			return nil, newComponentError(index, position, component)
+	primary, start := table.Primary, len(dst)
+	dst = append(dst, primary.Prefix...)
+	for fieldIndex, component := range key {
+		if !primary.Accepts(fieldIndex, component) {
+			return nil, primary.NewComponentError(fieldIndex, component)
 		}
 		dst = component.AppendKey(dst)
 	}
-	return dst, checkKeySize(index, dst[start:])
-}
-
-// isValidComponent refuses a value of a type that the field cannot hold. It would match no row,
-// which hides the mistake.
-func isValidComponent(index *schema.Index, position int, component value.Value) bool {
-	return position < len(index.Columns) && index.Columns[position].Kinds.Has(component.Kind) && !math.IsNaN(component.Number)
-}
-
-func newComponentError(index *schema.Index, position int, component value.Value) error {
-	if position >= len(index.Columns) {
-		return function.NewUsageError("index %q of table %q has only %d fields, with the primary key",
-			index.Name, index.Table.Name, len(index.Columns))
-	}
-	column := index.Columns[position]
-	actual := component.Kind.String()
-	if column.Kinds.Has(component.Kind) {
-		actual = "NaN"
-	}
-	return function.NewUsageError("index %q of table %q: field %q: expected %v, got %s",
-		index.Name, index.Table.Name, column.Name, column.Validator, actual)
-}
-
-func checkKeySize(index *schema.Index, key []byte) error {
-	if len(key) > MaxKeyBytes {
-		return newKeySizeError(index, key)
-	}
-	return nil
-}
-
-func newKeySizeError(index *schema.Index, key []byte) error {
-	return function.NewLimitError("index %q of table %q: the key of %d bytes exceeds the limit of %d",
-		index.Name, index.Table.Name, len(key), MaxKeyBytes)
+	return dst, primary.CheckKeySize(dst[start:])
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -22,30 +24,102 @@ func compareValues(a, b value.Value) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Text, b.Text))
 }
 
+// listFieldValues returns the value of an index field in a row, or its distinct elements.
+func listFieldValues(field index.Field, row []value.Value) (values []value.Value) {
+	var tree any
+	if column := row[field.ColumnID]; column.Kind != value.Composite && !field.IsArray {
+		return []value.Value{column}
+	} else if json.Unmarshal([]byte(column.Text), &tree) != nil {
+		return nil
+	}
+	isFound := true
+	for _, name := range field.Path {
+		tree, isFound = tree.(map[string]any)[name]
+	}
+	switch elements, _ := tree.([]any); {
+	case field.IsArray:
+		for _, element := range elements {
+			values = append(values, value.ConvertTree(element))
+		}
+		return slices.Compact(slices.SortedFunc(slices.Values(values), compareValues))
+	case isFound:
+		return []value.Value{value.ConvertTree(tree)}
+	}
+	return []value.Value{{}}
+}
+
+// compareRows orders by the fields after the conditions, and then by the fields of the conditions.
 func compareRows(query *Query, a, b []value.Value) int {
 	if query.Descending {
 		a, b = b, a
 	}
-	for _, column := range query.Index.Columns {
-		if order := compareValues(a[column.ID], b[column.ID]); order != 0 {
-			return order
+	getSortKey := func(row []value.Value) (key []value.Value) {
+		for _, field := range query.Index.Fields {
+			if field.IsArray {
+				key = append(key, query.Conditions[len(key)].Value)
+			} else {
+				key = append(key, listFieldValues(field, row)...)
+			}
+		}
+		if query.Index.IsUnique && slices.ContainsFunc(key, isMissing) {
+			key = append(key, row[:2]...)
+		}
+		return key
+	}
+	aKey, bKey, count := getSortKey(a), getSortKey(b), len(query.Conditions)
+	return cmp.Or(slices.CompareFunc(aKey[count:], bKey[count:], compareValues), slices.CompareFunc(aKey, bKey, compareValues))
+}
+
+func isMissing(field value.Value) bool { return field.Kind <= value.Null }
+
+func hasCommonValue(a, b []value.Value) bool {
+	return slices.ContainsFunc(a, func(element value.Value) bool { return slices.Contains(b, element) })
+}
+
+func (m model) hasDuplicate(table *schema.Table, row []value.Value) bool {
+	for key, other := range m {
+		isDistinct := func(field index.Field) bool {
+			return !hasCommonValue(slices.DeleteFunc(listFieldValues(field, row), isMissing), listFieldValues(field, other))
+		}
+		for _, candidate := range table.Indexes {
+			if candidate.IsUnique && key != [2]value.Value(row) && !slices.ContainsFunc(candidate.Fields, isDistinct) {
+				return true
+			}
 		}
 	}
-	return 0
+	return false
+}
+
+// countKeys returns the number of rows and index entries.
+func (m model) countKeys(table *schema.Table) int {
+	keyCount := len(m)
+	for _, row := range m {
+		for _, candidate := range table.Indexes {
+			entryCount := 1
+			for _, field := range candidate.Fields {
+				entryCount *= len(listFieldValues(field, row))
+			}
+			keyCount += entryCount
+		}
+	}
+	return keyCount
 }
 
 func (m model) run(query *Query) (rows [][]value.Value) {
-	isWithin := func(bound Bound, fields []value.Value, sign int) bool {
-		if bound.Kind == Unbounded {
+	isWithin := func(bound index.Bound, fields []value.Value, sign int) bool {
+		if bound.Kind == index.Unbounded {
 			return true
 		}
-		order := sign * compareValues(fields[query.Index.Columns[len(query.Equal)].ID], bound.Value)
-		return order > 0 || order == 0 && bound.Kind == Inclusive
+		order := sign * compareValues(listFieldValues(query.Index.Fields[len(query.Conditions)], fields)[0], bound.Value)
+		return order > 0 || order == 0 && bound.Kind == index.Inclusive
 	}
 	for _, fields := range m {
 		isMatch := isWithin(query.Lower, fields, 1) && isWithin(query.Upper, fields, -1)
-		for position, expected := range query.Equal {
-			isMatch = isMatch && fields[query.Index.Columns[position].ID] == expected
+		for fieldIndex, condition := range query.Conditions {
+			if condition.Operator != index.In {
+				condition.Values = []value.Value{condition.Value}
+			}
+			isMatch = isMatch && hasCommonValue(listFieldValues(query.Index.Fields[fieldIndex], fields), condition.Values)
 		}
 		if isMatch {
 			rows = append(rows, fields)
@@ -61,6 +135,27 @@ var fieldGenerators = []*rapid.Generator[value.Value]{
 	rateID:  rapid.Map(rapid.SampledFrom([]float64{-2, 0, 0.5, 7}), value.NewNumber), // the key of -2 ends in 0xff
 	truckID: rapid.SampledFrom([]value.Value{{}, value.NewString("t"), value.NewString("u")}),
 	noteID:  rapid.SampledFrom([]value.Value{{}, {Kind: value.Composite, Text: "[1]"}}),
+	dropID:  newCompositeGenerator(`{}`, `{"zip":null}`, `{"zip":"y"}`, `{"docks":[1,2],"zip":"z"}`, `{"docks":[2,2]}`, `{"docks":[],"zip":"z"}`),
+	tagsID:  newCompositeGenerator(`[]`, `["p"]`, `["q","p","q"]`, `["q"]`),
+}
+
+// partGenerators draw the values of the index fields that are not whole columns.
+var partGenerators = map[string]*rapid.Generator[value.Value]{
+	"drop.zip":   rapid.SampledFrom([]value.Value{{}, {Kind: value.Null}, value.NewString("y"), value.NewString("z")}),
+	"drop.docks": rapid.Map(rapid.SampledFrom([]float64{1, 2}), value.NewNumber),
+	"tags":       rapid.Map(rapid.SampledFrom([]string{"p", "q"}), value.NewString),
+}
+
+func newCompositeGenerator(texts ...string) *rapid.Generator[value.Value] {
+	values := []value.Value{{}}
+	for _, text := range texts {
+		values = append(values, value.Value{Kind: value.Composite, Text: text})
+	}
+	return rapid.SampledFrom(values)
+}
+
+func getGenerator(field index.Field) *rapid.Generator[value.Value] {
+	return cmp.Or(partGenerators[field.Name], fieldGenerators[field.ColumnID])
 }
 
 func drawLoad(t *rapid.T) (key [2]value.Value, fields []value.Value) {
@@ -72,17 +167,24 @@ func drawLoad(t *rapid.T) (key [2]value.Value, fields []value.Value) {
 
 func drawQuery(t *rapid.T, table *schema.Table) *Query {
 	query := &Query{
-		Index:      rapid.SampledFrom([]*schema.Index{table.Primary, table.Indexes[0], table.Indexes[1]}).Draw(t, "index"),
+		Index:      rapid.SampledFrom(append([]*schema.Index{table.Primary}, table.Indexes...)).Draw(t, "index"),
 		Descending: rapid.Bool().Draw(t, "descending"),
 	}
-	columns := query.Index.Columns
-	for _, column := range columns[:rapid.IntRange(0, 2).Draw(t, "equalCount")] {
-		query.Equal = append(query.Equal, fieldGenerators[column.ID].Draw(t, "equal"))
+	fields := query.Index.Fields
+	minCount := 1 + slices.IndexFunc(fields, func(field index.Field) bool { return field.IsArray })
+	for _, field := range fields[:rapid.IntRange(minCount, 2).Draw(t, "conditionCount")] {
+		condition := index.Condition{Value: getGenerator(field).Draw(t, "value")}
+		if field.IsArray {
+			condition.Operator = index.Contains
+		} else if rapid.Bool().Draw(t, "isSet") {
+			condition = index.Condition{Operator: index.In, Values: rapid.SliceOfN(getGenerator(field), 0, 5).Draw(t, "values")}
+		}
+		query.Conditions = append(query.Conditions, condition)
 	}
-	for _, bound := range []*Bound{&query.Lower, &query.Upper} {
-		if len(query.Equal) < len(columns) {
-			bound.Kind = rapid.SampledFrom([]BoundKind{Unbounded, Unbounded, Inclusive, Exclusive}).Draw(t, "bound")
-			bound.Value = fieldGenerators[columns[len(query.Equal)].ID].Draw(t, "value")
+	for _, bound := range []*index.Bound{&query.Lower, &query.Upper} {
+		if len(query.Conditions) < len(fields) {
+			bound.Kind = rapid.SampledFrom([]index.BoundKind{index.Unbounded, index.Unbounded, index.Inclusive, index.Exclusive}).Draw(t, "bound")
+			bound.Value = getGenerator(fields[len(query.Conditions)]).Draw(t, "value")
 		}
 	}
 	return query
@@ -115,7 +217,9 @@ func writeRandomly(t *rapid.T, f *fixture, session *Session, rows model) {
 		delete(rows, key)
 		return
 	}
-	if require.Equal(t, isValid, err == nil, "%v", err); isValid {
+	isValid = isValid && !rows.hasDuplicate(f.loads, fields)
+	require.Equal(t, isValid, err == nil, "%v", err)
+	if isValid {
 		rows[key] = fields
 	}
 }
@@ -164,7 +268,7 @@ func TestSessionMatchesModel(t *testing.T) {
 			},
 			"commit": func(t *rapid.T) {
 				f.commit(session)
-				require.Len(t, f.pairs, 3*len(rows), "one row and two index entries each")
+				require.Len(t, f.pairs, rows.countKeys(f.loads))
 				session = f.open(function.Mutation)
 			},
 		})

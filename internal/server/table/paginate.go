@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"strings"
@@ -67,7 +66,7 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 			acceptedCount++
 		}
 	}
-	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.lastKey) + iterator.getCursorSuffix()}, nil
+	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.last.Key) + iterator.getCursorSuffix()}, nil
 }
 
 // getCursorSuffix names the direction, since the same key is another position in the opposite one.
@@ -89,40 +88,39 @@ func (it *Iterator) narrowToPage(request PageRequest) error {
 	if err != nil {
 		return err
 	}
-	if it.descending {
-		start, end = end, start
-	}
-	if start != nil && end != nil && bytes.Compare(start, end) > 0 {
+	startsAtEnd := request.Cursor == rangeEndCursor
+	if end.Key != nil && (startsAtEnd || start.Key != nil && it.compare(start, end) > 0) {
 		return function.NewError(errorcode.InvalidArguments,
 			"endCursor does not belong to this query: it precedes cursor; start again from the first page")
 	}
-	if start != nil {
-		it.span.Start = start
+	if startsAtEnd {
+		it.spans = it.spans[:0]
 	}
-	if end != nil {
-		it.span.End = end
+	if it.descending {
+		start, end = end, start
+	}
+	for spanIndex := range it.spans {
+		if start.Key != nil {
+			it.spans[spanIndex].Start = it.getBoundary(spanIndex, start)
+		}
+		if end.Key != nil {
+			it.spans[spanIndex].End = it.getBoundary(spanIndex, end)
+		}
 	}
 	return nil
 }
 
-// parseCursor returns the key at which a cursor divides the span, or nil for an empty cursor.
+// parseCursor returns the entry before a cursor, or none for an empty cursor and for rangeEndCursor.
 // Cursors come from clients, and must not widen the range that the function chose.
-func (it *Iterator) parseCursor(name, cursor string) ([]byte, error) {
-	switch {
-	case cursor == "":
-		return nil, nil
-	case cursor == rangeEndCursor && it.descending:
-		return bytes.Clone(it.span.Start), nil
-	case cursor == rangeEndCursor:
-		return bytes.Clone(it.span.End), nil
+func (it *Iterator) parseCursor(name, cursor string) (spanEntry, error) {
+	if cursor == "" || cursor == rangeEndCursor {
+		return spanEntry{}, nil
 	}
 	key, err := base64.RawURLEncoding.DecodeString(strings.TrimSuffix(cursor, it.getCursorSuffix()))
-	if err != nil || len(key) > MaxKeyBytes || !it.span.Contains(key) {
-		return nil, function.NewError(errorcode.InvalidArguments,
+	spanIndex := it.findSpan(key)
+	if err != nil || len(key) > MaxKeyBytes || spanIndex < 0 {
+		return spanEntry{}, function.NewError(errorcode.InvalidArguments,
 			"%s does not belong to this query; start again from the first page", name)
 	}
-	if it.descending {
-		return key, nil
-	}
-	return kv.GetSuccessor(key), nil
+	return spanEntry{kv.Pair{Key: key}, spanIndex}, nil
 }

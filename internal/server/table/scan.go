@@ -4,33 +4,16 @@ import (
 	"bytes"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
-// Query selects the rows whose first index fields equal Equal and whose next field is within the
-// bounds.
+// Query selects the rows in a range of an index.
 type Query struct {
-	Index        *schema.Index
-	Equal        []value.Value
-	Lower, Upper Bound
-	Descending   bool
-}
-
-// BoundKind says whether a Bound includes its value.
-type BoundKind uint8
-
-// The kinds of bound.
-const (
-	Unbounded BoundKind = iota
-	Inclusive
-	Exclusive
-)
-
-// Bound is one end of a range.
-type Bound struct {
-	Kind  BoundKind
-	Value value.Value
+	Index *schema.Index
+	index.Range
+	Descending bool
 }
 
 // Iterator yields the rows of a Query in index order. It sees the session's writes, also those made
@@ -39,11 +22,11 @@ type Iterator struct {
 	session    *Session
 	index      *schema.Index
 	descending bool
-	span       kv.Span // its memory is reused
-	lastKey    []byte  // of the last entry consumed, or nil
+	spans      []index.Span // their memory is reused
+	last       spanEntry    // the last entry consumed
 
 	// entries is the latest batch from the snapshot, without the session's writes.
-	entries      []kv.Pair
+	entries      []spanEntry
 	position     int // of the next entry to consume
 	batchSize    int
 	batchBytes   int
@@ -56,6 +39,7 @@ type Iterator struct {
 const LoopBatchSize = 64
 
 const (
+	minBatchSize     = 4
 	defaultBatchSize = 256
 	maxBatchBytes    = 16 << 20
 )
@@ -68,7 +52,7 @@ func (s *Session) Scan(query *Query, expectedCount int) (*Iterator, error) {
 		iterator, s.idleIterators = s.idleIterators[last], s.idleIterators[:last]
 	} else {
 		iterator = new(Iterator)
-		iterator.visit = iterator.appendEntry
+		iterator.visit = iterator.appendPair
 	}
 	iterator.session, iterator.index, iterator.descending = s, query.Index, query.Descending
 	iterator.batchSize = defaultBatchSize
@@ -76,41 +60,17 @@ func (s *Session) Scan(query *Query, expectedCount int) (*Iterator, error) {
 		iterator.batchSize = min(expectedCount, maxBatchSize)
 	}
 	var err error
-	if iterator.span.Start, err = query.appendBoundary(iterator.span.Start[:0], query.Lower, query.Lower.Kind == Exclusive); err != nil {
-		return nil, err
-	}
-	if iterator.span.End, err = query.appendBoundary(iterator.span.End[:0], query.Upper, query.Upper.Kind != Exclusive); err != nil {
+	if iterator.spans, err = query.Index.Kind.AppendSpans(iterator.spans[:0], query.Range); err != nil {
 		return nil, err
 	}
 	return iterator, nil
-}
-
-// appendBoundary returns the key before or after all keys that match q.Equal and the bound's value.
-func (q *Query) appendBoundary(dst []byte, bound Bound, isAfter bool) ([]byte, error) {
-	dst, err := appendKeyPrefix(dst, q.Index, q.Equal)
-	if err != nil {
-		return nil, err
-	}
-	if bound.Kind != Unbounded {
-		if !isValidComponent(q.Index, len(q.Equal), bound.Value) {
-			return nil, newComponentError(q.Index, len(q.Equal), bound.Value)
-		}
-		dst = bound.Value.AppendKey(dst)
-	}
-	if isAfter { // kv.GetPrefixEnd, in place
-		for dst[len(dst)-1] == 0xff {
-			dst = dst[:len(dst)-1]
-		}
-		dst[len(dst)-1]++
-	}
-	return dst, checkKeySize(q.Index, dst)
 }
 
 // Close lets the session reuse the iterator's memory. Calling it is optional.
 func (it *Iterator) Close() {
 	session := it.session
 	clear(it.entries)
-	*it = Iterator{span: it.span, entries: it.entries[:0], visit: it.visit}
+	*it = Iterator{spans: it.spans, entries: it.entries[:0], visit: it.visit}
 	session.idleIterators = append(session.idleIterators, it)
 }
 
@@ -156,55 +116,54 @@ func (it *Iterator) takeEntry() (kv.Pair, error) {
 			return kv.Pair{}, err
 		}
 	}
-	var entry kv.Pair
+	var entry spanEntry
 	if it.position < len(it.entries) {
 		entry = it.entries[it.position]
 	}
 	order := 1 // of the next write, relative to entry
-	if write := it.findNextWrite(); write.Key != nil {
-		if order = -1; entry.Key != nil {
-			order = it.compare(write.Key, entry.Key)
-		}
-		if order <= 0 {
-			entry = write
-		}
+	if it.session.writes != nil {
+		entry, order = it.mergeNextWrite(entry)
 	}
 	if entry.Key != nil {
-		it.lastKey = entry.Key
+		it.last = entry
 		if order >= 0 {
 			it.position++
 		}
 	}
-	return entry, nil
+	return entry.Pair, nil
 }
 
-// compare orders keys in the direction of the scan.
-func (it *Iterator) compare(a, b []byte) int {
-	if it.descending {
-		return bytes.Compare(b, a)
+// mergeNextWrite returns the first of stored and the session's writes beyond the last entry consumed. order is negative
+// if that is a write before stored, and 0 if it is a write of the same key.
+func (it *Iterator) mergeNextWrite(stored spanEntry) (first spanEntry, order int) {
+	first, order = stored, 1
+	for spanIndex := range it.spans {
+		write, writeOrder := spanEntry{it.findNextWrite(spanIndex), spanIndex}, -1
+		if write.Key != nil && first.Key != nil {
+			writeOrder = it.compare(write, first)
+		}
+		if write.Key != nil && writeOrder <= 0 {
+			first, order = write, writeOrder
+		}
 	}
-	return bytes.Compare(a, b)
+	return first, order
 }
 
-// getRemainder returns the part of the span beyond the last entry consumed, and whether it has keys.
-func (it *Iterator) getRemainder() (kv.Span, bool) {
-	remainder := it.span
+// getRemainder returns the part of a span beyond last, and whether it has keys.
+func (it *Iterator) getRemainder(spanIndex int, last spanEntry) (kv.Span, bool) {
+	remainder := it.spans[spanIndex].Span
 	switch {
-	case it.lastKey == nil:
+	case last.Key == nil:
 	case it.descending:
-		remainder.End = it.lastKey
+		remainder.End = it.getBoundary(spanIndex, last)
 	default:
-		remainder.Start = kv.GetSuccessor(it.lastKey)
+		remainder.Start = it.getBoundary(spanIndex, last)
 	}
 	return remainder, bytes.Compare(remainder.Start, remainder.End) < 0
 }
 
-func (it *Iterator) findNextWrite() (next kv.Pair) {
-	writes := it.session.writes
-	if writes == nil {
-		return next
-	}
-	remainder, _ := it.getRemainder()
+func (it *Iterator) findNextWrite(spanIndex int) (next kv.Pair) {
+	remainder, _ := it.getRemainder(spanIndex, it.last)
 	take := func(write kv.Pair) bool {
 		if remainder.Contains(write.Key) {
 			next = write
@@ -212,9 +171,9 @@ func (it *Iterator) findNextWrite() (next kv.Pair) {
 		return it.descending && bytes.Equal(write.Key, remainder.End)
 	}
 	if it.descending {
-		writes.Descend(kv.Pair{Key: remainder.End}, take)
+		it.session.writes.Descend(kv.Pair{Key: remainder.End}, take)
 	} else {
-		writes.Ascend(kv.Pair{Key: remainder.Start}, take)
+		it.session.writes.Ascend(kv.Pair{Key: remainder.Start}, take)
 	}
 	return next
 }
@@ -225,24 +184,20 @@ func (it *Iterator) fetchBatch() error {
 	session := it.session
 	clear(it.entries)
 	it.entries, it.position, it.batchBytes, it.isExhausted = it.entries[:0], 0, 0, true
-	remainder, hasKeys := it.getRemainder()
-	if !hasKeys {
-		return nil
-	}
-	if err := session.call.Snapshot.Scan(remainder, it.descending, it.batchSize, it.visit); err != nil {
+	if err := it.scanBatch(); err != nil {
 		return session.Abort(err)
 	}
 	if len(it.entries) == 0 {
 		return session.chargeRead(0)
 	}
 	it.fetchedCount += len(it.entries)
-	it.batchSize = min(max(it.fetchedCount, 4), maxBatchSize)
+	it.batchSize = min(max(it.fetchedCount, minBatchSize), maxBatchSize)
 	if it.index.IsPrimary() {
 		return nil
 	}
 	session.referenced.Reset()
 	for _, entry := range it.entries {
-		extended, err := appendReferencedKey(session.referenced.buffer, it.index, entry)
+		extended, err := appendReferencedKey(session.referenced.buffer, it.index, entry.Pair)
 		if err != nil {
 			return session.AbortCorrupt(err)
 		}
@@ -251,9 +206,25 @@ func (it *Iterator) fetchBatch() error {
 	return session.prefetchKeys(session.referenced.keys)
 }
 
-func (it *Iterator) appendEntry(key, stored []byte) bool {
-	it.entries = append(it.entries, kv.Pair{Key: key, Value: stored})
-	it.batchBytes += len(stored)
+// scanBatch passes the snapshot's next entries to appendEntry, until that returns false.
+func (it *Iterator) scanBatch() error {
+	if len(it.spans) != 1 {
+		return it.mergeBatch()
+	}
+	if remainder, hasKeys := it.getRemainder(0, it.last); hasKeys {
+		return it.session.call.Snapshot.Scan(remainder, it.descending, it.batchSize, it.visit)
+	}
+	return nil
+}
+
+func (it *Iterator) appendPair(key, stored []byte) bool {
+	return it.appendEntry(spanEntry{Pair: kv.Pair{Key: key, Value: stored}})
+}
+
+// appendEntry reports whether the batch has capacity for another entry.
+func (it *Iterator) appendEntry(entry spanEntry) bool {
+	it.entries = append(it.entries, entry)
+	it.batchBytes += len(entry.Value)
 	it.isExhausted = len(it.entries) < it.batchSize && it.batchBytes < maxBatchBytes
 	return it.isExhausted
 }

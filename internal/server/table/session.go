@@ -1,8 +1,7 @@
 // Package table is the one table API that Go and TypeScript functions call. It maps rows and
 // indexes to the keys of a function.Snapshot, and buffers the writes of a mutation.
 //
-// A row is stored at (table prefix, primary key). An entry of a secondary index is stored at
-// (index prefix, indexed fields, primary key); its value is the length of the primary key.
+// A row is stored at (table prefix, primary key). Package index defines the entries of the secondary indexes.
 package table
 
 import (
@@ -16,13 +15,14 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 )
 
 // Limits of a row and of one run of a function.
 const (
 	MaxRowBytes   = 2 << 20
-	MaxKeyBytes   = kv.MaxKeyBytes / 2 // of a row or an index entry, encoded
-	MaxReadCount  = 1_000_000          // rows read, absent and filtered ones included
+	MaxKeyBytes   = index.MaxKeyBytes
+	MaxReadCount  = 1_000_000 // rows read, absent and filtered ones included
 	MaxReadBytes  = 256 << 20
 	MaxWriteCount = 200_000 // rows written
 	// MaxWriteBytes leaves room in a transaction for its read set and its reply.
@@ -54,6 +54,7 @@ type usage struct {
 // scratch is memory that later sessions reuse.
 type scratch struct {
 	key           []byte
+	entries       []index.Entry
 	queued        KeyBatch // by AddPrefetch
 	referenced    KeyBatch // by a batch of index entries
 	idleIterators []*Iterator
@@ -151,10 +152,14 @@ func (s *Session) readValue(key []byte, isBeforeWrite bool) (stored []byte, err 
 func (s *Session) chargeRead(byteCount int) error {
 	s.usage.readCount++
 	s.usage.readBytes += byteCount
-	if s.usage.readCount > MaxReadCount || s.usage.readBytes > MaxReadBytes {
+	if s.exceedsReadLimit() {
 		return s.newReadLimitError()
 	}
 	return nil
+}
+
+func (s *Session) exceedsReadLimit() bool {
+	return s.usage.readCount > MaxReadCount || s.usage.readBytes > MaxReadBytes
 }
 
 func (s *Session) newReadLimitError() error {

@@ -17,19 +17,34 @@ import (
 func TestLimitedScanRecordsOnlyWhatItTook(t *testing.T) {
 	f := newFixture(t)
 	f.insertLoads(10)
-	index := f.loads.Indexes[0]
-	takeRows(f, &Query{Index: index, Equal: []value.Value{value.NewString("a")}, Descending: true}, 3)
+	takeRows(f, &Query{Index: f.loads.Indexes[0], Range: selectDepots("a"), Descending: true}, 3)
 	require.Len(t, f.reads, 4, "one range and a point per row")
 	require.Equal(t, []int{3}, f.prefetchSizes)
-	require.True(t, f.isRead(index.AppendKey(nil, newLoad("a", 99, 7))))
-	require.False(t, f.isRead(index.AppendKey(nil, newLoad("a", 6, 7))))
-	require.False(t, f.isRead(index.AppendKey(nil, newLoad("b", 0, 0))))
+	require.True(t, f.isRateEntryRead("a", 99, 7))
+	require.False(t, f.isRateEntryRead("a", 6, 7))
+	require.False(t, f.isRateEntryRead("b", 0, 0))
+}
+
+func TestMergedScanReadsEachSpanUpToItsNextEntry(t *testing.T) {
+	f := newFixture(t)
+	session := f.open(function.Mutation)
+	for rate := range 20 {
+		require.NoError(t, session.Insert(f.loads, newLoad([]string{"even", "odd"}[rate%2], rate, rate)))
+	}
+	f.commit(session)
+	rows := takeRows(f, &Query{Index: f.loads.Indexes[0], Range: selectDepots("odd", "even", "empty")}, 3)
+	require.Equal(t, [][]value.Value{newLoad("even", 0, 0), newLoad("odd", 1, 1), newLoad("even", 2, 2)}, rows)
+	require.Equal(t, []int{3}, f.prefetchSizes)
+	require.True(t, f.isRateEntryRead("empty", 0, 1))
+	require.False(t, f.isRateEntryRead("even", 3, 2))
+	require.False(t, f.isRateEntryRead("odd", 4, 3))
+	require.False(t, f.isRateEntryRead("none", 0, 0))
 }
 
 func TestPatchWritesOnlyChangedIndexes(t *testing.T) {
 	f := newFixture(t)
 	f.insertLoads(1)
-	for columnID, expectedCount := range map[int]int{noteID: 1, truckID: 3} {
+	for columnID, expectedCount := range map[int]int{noteID: 1, truckID: 5} {
 		session := f.open(function.Mutation)
 		require.NoError(t, session.Patch(f.loads, newLoad("a", 0, 0)[:2], []Assignment{{columnID, value.NewString("x")}}))
 		require.Len(t, f.commit(session), expectedCount)
@@ -131,7 +146,7 @@ func FuzzCursor(f *testing.F) {
 			require.NoError(t, session.Insert(tables.loads, newLoad(depot, 0, 0)))
 		}
 		tables.commit(session)
-		query := &Query{Index: tables.loads.Primary, Equal: []value.Value{value.NewString("b")}, Descending: descending}
+		query := &Query{Index: tables.loads.Primary, Range: selectDepots("b", "d"), Descending: descending}
 		_, err := tables.open(function.Query).Paginate(query, PageRequest{5, cursor, endCursor}, func(row value.Row) (bool, error) {
 			require.Equal(t, "b", tables.decode(row)[depotID].Text)
 			return true, nil

@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -144,7 +143,7 @@ func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNe
 		return false, err
 	}
 	s.key = table.Primary.AppendKey(s.key[:0], fields)
-	return isNewKey, checkKeySize(table.Primary, s.key)
+	return isNewKey, table.Primary.CheckKeySize(s.key)
 }
 
 func checkFields(table *schema.Table, oldFields, fields []value.Value) error {
@@ -154,8 +153,7 @@ func checkFields(table *schema.Table, oldFields, fields []value.Value) error {
 	return nil
 }
 
-// writeRow moves a row from oldFields to fields; nil means absent. An index entry whose key stays
-// the same is not written, so the queries that only scanned it are not invalidated.
+// writeRow moves a row from oldFields to fields; nil means absent.
 func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields []value.Value) error {
 	pairs := append(make([]kv.Pair, 0, 8), kv.Pair{Key: rowKey})
 	if fields != nil {
@@ -165,9 +163,10 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 		}
 		pairs[0].Value = bytes.Clone(s.key)
 	}
-	pairs, err := appendIndexWrites(pairs, table.Indexes, rowKey, oldFields, fields)
+	change := rowChange{rowKey[len(table.Primary.Prefix):], oldFields, fields}
+	pairs, err := s.appendIndexWrites(pairs, table.Indexes, &change, false)
 	if err == nil && table.Change != nil {
-		pairs, err = appendChangeWrites(pairs, table, oldFields, fields)
+		pairs, err = s.appendChangeWrites(pairs, table, &change)
 	}
 	if err == nil && table.Change != nil && table.Change.Successor != nil {
 		pairs, err = s.appendQueueWrites(pairs, table, oldFields, fields)
@@ -176,49 +175,6 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 		return err
 	}
 	return s.write(pairs...)
-}
-
-func appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, rowKey []byte, oldFields, fields []value.Value) ([]kv.Pair, error) {
-	for _, index := range indexes {
-		if oldFields != nil && fields != nil && hasSameKey(index, oldFields, fields) {
-			continue
-		}
-		if oldFields != nil {
-			// An index that is being backfilled has no entry for an older row with an oversized key.
-			if oldKey := index.AppendKey(nil, oldFields); len(oldKey) <= MaxKeyBytes {
-				pairs = append(pairs, kv.Pair{Key: oldKey})
-			}
-		}
-		if fields != nil {
-			entry := newIndexEntry(index, rowKey, fields)
-			if err := checkKeySize(index, entry.Key); err != nil {
-				return nil, err
-			}
-			pairs = append(pairs, entry)
-		}
-	}
-	return pairs, nil
-}
-
-func hasSameKey(index *schema.Index, oldFields, fields []value.Value) bool {
-	return !slices.ContainsFunc(index.Columns, func(column *schema.Column) bool {
-		return column.ID < len(fields) && oldFields[column.ID] != fields[column.ID]
-	})
-}
-
-func newIndexEntry(index *schema.Index, rowKey []byte, fields []value.Value) kv.Pair {
-	key := index.AppendKey(make([]byte, 0, 64), fields)
-	primaryKeyBytes := len(rowKey) - len(index.Table.Primary.Prefix)
-	return kv.Pair{Key: key, Value: binary.AppendUvarint(nil, uint64(primaryKeyBytes))}
-}
-
-// appendReferencedKey appends the key of the row that a secondary index entry refers to.
-func appendReferencedKey(dst []byte, index *schema.Index, entry kv.Pair) ([]byte, error) {
-	primaryKeyBytes, _ := binary.Uvarint(entry.Value)
-	if primaryKeyBytes == 0 || primaryKeyBytes > uint64(len(entry.Key)) {
-		return nil, newCorruptEntryError(index.Name, entry.Key)
-	}
-	return append(append(dst, index.Table.Primary.Prefix...), entry.Key[len(entry.Key)-int(primaryKeyBytes):]...), nil
 }
 
 func newRowSizeError(table *schema.Table, fields []value.Value, rowBytes int) error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -71,43 +72,50 @@ func (i *instance) addConditions(query *table.Query, list quickjs.Value, laterCo
 	if err := i.addConditions(query, last[0], laterCount+1); err != nil {
 		return err
 	}
-	return i.addCondition(query, last[1], last[2], last[3])
+	return i.addCondition(query, last[1], last[2], last[3], laterCount)
 }
 
 // addCondition narrows query by one call of a RangeBuilder.
-func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, operandValue quickjs.Value) error {
+func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, operandValue quickjs.Value, laterCount int) error {
 	operator, _ := i.vm.GetString(operatorValue)
 	field, _ := i.vm.GetString(fieldValue)
-	columns := query.Index.Columns
-	if len(query.Equal) == len(columns) {
+	fields := query.Index.Fields
+	if len(query.Conditions) == len(fields) {
 		return function.NewUsageError("%s(%.200q) follows an equality on every field", operator, field)
 	}
-	if expected := columns[len(query.Equal)].Name; field != expected {
+	if expected := fields[len(query.Conditions)].Name; field != expected {
 		return function.NewUsageError("%s(%.200q) is out of order: the next field is %q", operator, field, expected)
 	}
 	operand, err := i.readKeyValue(operandValue)
 	if err != nil {
 		return err
 	}
-	bound, kind := &query.Lower, table.Exclusive
+	bound, kind := &query.Lower, index.Exclusive
 	switch operator {
-	case "eq":
-		if query.Lower.Kind != table.Unbounded || query.Upper.Kind != table.Unbounded {
-			return function.NewUsageError("eq(%q) cannot follow a bound", field)
+	case "eq", "contains", "in":
+		if query.Lower.Kind != index.Unbounded || query.Upper.Kind != index.Unbounded {
+			return function.NewUsageError("%s(%q) cannot follow a bound", operator, field)
 		}
-		query.Equal = append(query.Equal, operand)
-		return nil
+		condition := index.Condition{Value: operand}
+		switch operator {
+		case "contains":
+			condition.Operator = index.Contains
+		case "in":
+			condition, err = i.readSet(operandValue)
+		}
+		query.Conditions = append(slices.Grow(query.Conditions, 1+laterCount), condition)
+		return err
 	case "gte":
-		kind = table.Inclusive
+		kind = index.Inclusive
 	case "lt":
 		bound = &query.Upper
 	case "lte":
-		bound, kind = &query.Upper, table.Inclusive
+		bound, kind = &query.Upper, index.Inclusive
 	}
-	if bound.Kind != table.Unbounded {
+	if bound.Kind != index.Unbounded {
 		return function.NewUsageError("%s(%q) repeats a bound", operator, field)
 	}
-	*bound = table.Bound{Kind: kind, Value: operand}
+	*bound = index.Bound{Kind: kind, Value: operand}
 	return nil
 }
 
@@ -141,6 +149,21 @@ func canHavePath(validator *schema.Validator, names []string) bool {
 		slices.ContainsFunc(validator.Fields, func(field schema.Field) bool {
 			return field.Name == names[0] && canHavePath(field.Validator, names[1:])
 		})
+}
+
+// readSet converts the array that RangeConditions.in has copied.
+func (i *instance) readSet(list quickjs.Value) (_ index.Condition, err error) {
+	elements, isDense := list.GetElements()
+	if !isDense {
+		return index.Condition{}, function.NewUsageError("in() takes an array of values")
+	}
+	values := make([]value.Value, len(elements))
+	for valueIndex, element := range elements {
+		if values[valueIndex], err = i.readKeyValue(element); err != nil {
+			return index.Condition{}, err
+		}
+	}
+	return index.Condition{Operator: index.In, Values: values}, nil
 }
 
 // filterRow returns row as an object, or undefined if the filter rejects it or there is an error.

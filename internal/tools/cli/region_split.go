@@ -106,12 +106,12 @@ func encodeIndexPosition(index *schema.Index, text string) ([]byte, error) {
 	if !isArray {
 		fields = []value.Tree{tree}
 	}
-	if len(fields) > len(index.Columns) {
-		return nil, fmt.Errorf("index %s has only %d fields", index.Name, len(index.Columns))
+	if len(fields) > len(index.Fields) {
+		return nil, fmt.Errorf("index %s has only %d fields", index.Name, len(index.Fields))
 	}
 	key := slices.Clone(index.Prefix)
 	for position, field := range fields {
-		converted, column := value.ConvertTree(field), index.Columns[position]
+		converted, column := value.ConvertTree(field), index.Fields[position]
 		if converted.Kind == value.Composite || !column.Kinds.Has(converted.Kind) {
 			return nil, fmt.Errorf("field %s cannot be %v", column.Name, converted.Kind)
 		}

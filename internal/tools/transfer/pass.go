@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -146,7 +147,7 @@ func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch,
 	return next, nil
 }
 
-// checkKey generates the primary key of a row if it may, and refuses one that an earlier row has.
+// checkKey generates the primary key of a row if it may, and refuses a primary key, or the fields of a unique index, that an earlier row has.
 func (p *importPass) checkKey(current *row) {
 	target := p.source.table
 	if key := &current.fields[target.Primary.Columns[0].ID]; target.HasGeneratedKey && key.Kind == value.Absent {
@@ -156,12 +157,26 @@ func (p *importPass) checkKey(current *row) {
 	if !p.isCheck() || slices.ContainsFunc(target.Primary.Columns, isAbsent) {
 		return
 	}
-	hash := xxh3.Hash128(target.Primary.AppendKey([]byte(p.source.TableName), current.fields))
-	if first, exists := p.firstLines[hash]; exists {
+	if first, isRepeated := p.recordKey(current, target.Primary.AppendKey(nil, current.fields)); isRepeated {
 		current.problems = append(current.problems, newProblem(current.lineNumber, "line %d of %s has the same primary key", first.lineNumber, first.source.Name))
-	} else {
+		return
+	}
+	for index, key := range target.ListExclusiveKeys(current.fields) {
+		if first, isRepeated := p.recordKey(current, key); isRepeated {
+			current.problems = append(current.problems,
+				newProblem(current.lineNumber, "%s", index.DescribeDuplicate(fmt.Sprintf("line %d of %s", first.lineNumber, first.source.Name))))
+		}
+	}
+}
+
+// recordKey returns the first line that has key in the table of current.
+func (p *importPass) recordKey(current *row, key []byte) (first position, isRepeated bool) {
+	hash := xxh3.Hash128Seed(key, xxh3.HashString(p.source.TableName))
+	first, isRepeated = p.firstLines[hash]
+	if !isRepeated {
 		p.firstLines[hash] = position{p.source, current.lineNumber}
 	}
+	return first, isRepeated
 }
 
 // sendBatch splits rows that are too much for one transaction. Their size does not tell, since the

@@ -88,11 +88,13 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   );
 
   function createFilters(texts: string[]): void {
-    const fields = table.indexes[indexSelect.selectedIndex]?.fields ?? [];
+    const { fields = [], unique, arrayField } = table.indexes[indexSelect.selectedIndex] ?? {};
     filters.replaceChildren(
-      ...fields.map((name, index) =>
-        createElement("input", { name, value: texts[index] ?? "", placeholder: `${name} equals`, ariaLabel: name }),
-      ),
+      ...fields.map(({ name }, index) => {
+        const placeholder = `${name} ${name === arrayField ? "contains" : "equals"}`;
+        return createElement("input", { name, value: texts[index] ?? "", placeholder, ariaLabel: name });
+      }),
+      ...(unique ? [createMuted("unique")] : []),
     );
   }
 
@@ -107,11 +109,8 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   }
 
   function encodeArguments(): string {
-    const equal = collectFilters().map((input) =>
-      encodeFilter(
-        table.fields.find(({ name }) => name === input.name),
-        input.value,
-      ),
+    const equal = collectFilters().map((input, index) =>
+      encodeFilter(table.indexes[indexSelect.selectedIndex]?.fields[index], input.value),
     );
     const descending = orderSelect.value === "descending";
     const fields = {

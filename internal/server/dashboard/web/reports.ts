@@ -113,7 +113,7 @@ export interface Field {
 export interface Table {
   name: string;
   fields: Field[];
-  indexes: { name: string; fields: string[] }[];
+  indexes: { name: string; fields: Field[]; unique: boolean; arrayField?: string }[];
 }
 
 export interface AppFunction {

@@ -48,21 +48,31 @@ export interface Range {
   readonly conditions: readonly unknown[];
 }
 
-/** Equalities on the leading fields of an index, in order, then bounds on the next field. */
-export type RangeBuilder<R, Names> = Names extends readonly [infer First extends keyof R, ...infer Rest]
-  ? LowerBoundBuilder<R, First> & { eq(field: First, value: R[First]): RangeBuilder<R, Rest> }
+/** Conditions on the leading fields of an index, in order, then bounds on the next field. */
+export type RangeBuilder<R, Names> = Names extends readonly [infer First extends string, ...infer Rest]
+  ? [Extract<ValueAtPath<R, First>, readonly unknown[]>] extends [never]
+    ? ScalarBuilder<R, First, ValueAtPath<R, First>, Rest>
+    : ElementBuilder<R, First, Extract<ValueAtPath<R, First>, readonly unknown[]>[number], Rest>
   : Names extends readonly []
     ? Range
-    : LowerBoundBuilder<R, keyof R> & { eq(field: keyof R, value: unknown): RangeBuilder<R, Names> };
+    : ScalarBuilder<R, string, any, Names> & ElementBuilder<R, string, any, Names>;
 
-interface LowerBoundBuilder<R, Field extends keyof R> extends UpperBoundBuilder<R, Field> {
-  gt(field: Field, value: R[Field]): UpperBoundBuilder<R, Field>;
-  gte(field: Field, value: R[Field]): UpperBoundBuilder<R, Field>;
+interface ScalarBuilder<R, Field, Value, Rest> extends UpperBoundBuilder<Field, Value> {
+  eq(field: Field, value: Value): RangeBuilder<R, Rest>;
+  /** Selects the rows whose field is one of `values`, merged in the order of the fields after the last condition. */
+  in(field: Field, values: readonly Value[] | ReadonlySet<Value>): RangeBuilder<R, Rest>;
+  gt(field: Field, value: Value): UpperBoundBuilder<Field, Value>;
+  gte(field: Field, value: Value): UpperBoundBuilder<Field, Value>;
 }
 
-interface UpperBoundBuilder<R, Field extends keyof R> extends Range {
-  lt(field: Field, value: R[Field]): Range;
-  lte(field: Field, value: R[Field]): Range;
+interface ElementBuilder<R, Field, Element, Rest> {
+  /** Selects the rows whose array has `element`. */
+  contains(field: Field, element: Element): RangeBuilder<R, Rest>;
+}
+
+interface UpperBoundBuilder<Field, Value> extends Range {
+  lt(field: Field, value: Value): Range;
+  lte(field: Field, value: Value): Range;
 }
 
 /** A value computed from a row. */

@@ -1,5 +1,5 @@
 import type { Register } from "./index.js";
-import type { Schema } from "./schema.js";
+import type { Schema, UniqueMarker } from "./schema.js";
 import type { Flatten } from "./validators.js";
 
 /** A value that a key can hold. `undefined` stands for an absent field. */
@@ -12,7 +12,7 @@ export interface TableModel {
   /** What `insert` and `replace` accept. */
   newRow: Record<string, any>;
   key: any;
-  /** The fields that order each index, primary key included. */
+  /** The fields that order each index, with the primary key unless the index is unique. */
   indexes: Record<string, readonly string[]>;
 }
 
@@ -30,9 +30,11 @@ interface ModelWithKey<Row, NewRow, Key extends readonly string[], Indexes> {
   newRow: NewRow;
   key: Key extends readonly [infer Only] ? Row[Only & keyof Row] : Readonly<Values<Row, Key>>;
   indexes: { primary: Key } & {
-    [Name in keyof Indexes]: Indexes[Name] extends readonly string[]
-      ? [...Indexes[Name], ...Without<Key, Indexes[Name][number]>]
-      : never;
+    [Name in keyof Indexes]: Indexes[Name] extends readonly [...infer Fields, UniqueMarker]
+      ? Fields
+      : Indexes[Name] extends readonly string[]
+        ? [...Indexes[Name], ...Without<Key, Indexes[Name][number]>]
+        : never;
   };
 }
 

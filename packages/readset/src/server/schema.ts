@@ -1,4 +1,4 @@
-import { refuseExtraArguments } from "./options.js";
+import { refuse, refuseExtraArguments, refuseOptions } from "./options.js";
 import {
   describeFields,
   type FieldDescription,
@@ -10,12 +10,26 @@ import {
 export interface TableDescription {
   fields: FieldDescription[];
   primaryKey?: readonly string[];
-  indexes: { name: string; fields: readonly string[] }[];
+  indexes: { name: string; fields: readonly string[]; unique: boolean }[];
 }
 
 export type IndexMap = Record<string, readonly string[]>;
 
 type FieldList<Row> = readonly [keyof Row & string, ...(keyof Row & string)[]];
+
+/** The paths, such as "drop.zip", that lead through the objects of `T` to a scalar or an array. */
+type IndexPath<T> = T extends unknown
+  ? { [Name in keyof T & string]: 0 extends 1 & T[Name] ? Name : ExtendPath<Name, T[Name]> }[keyof T & string]
+  : never;
+
+type ExtendPath<Name extends string, Value> = Value extends undefined
+  ? never
+  : Value extends readonly unknown[] | string | number | boolean | null
+    ? Name
+    : `${Name}.${IndexPath<Value>}`;
+
+/** In an `IndexMap`, it follows the fields of a unique index. */
+export type UniqueMarker = "(unique)";
 
 /** A table with the declared fields `Row`. `Key` is `undefined` until a primary key is chosen. */
 export class TableDefinition<
@@ -34,14 +48,31 @@ export class TableDefinition<
     return new TableDefinition({ ...this.description, primaryKey: fields });
   }
 
-  /** Adds an index that orders rows by `fields`, then by primary key. */
-  index<Name extends string, const IndexFields extends FieldList<Row>>(
+  /**
+   * Adds an index that orders rows by `fields`, then by primary key. A field may be nested, as in "drop.zip", and one may be
+   * an array. With `unique`, a write fails if another row has the same fields, unless one of them is absent or null.
+   */
+  index<
+    Name extends string,
+    const IndexFields extends readonly [IndexPath<Row>, ...IndexPath<Row>[]],
+    IsUnique extends boolean = false,
+  >(
     name: Name,
     fields: IndexFields,
+    options: { unique?: IsUnique } = {},
     ...extra: []
-  ): TableDefinition<Row, Key, Indexes & Record<Name, IndexFields>> {
+  ): TableDefinition<
+    Row,
+    Key,
+    Indexes & Record<Name, [IsUnique] extends [false] ? IndexFields : [...IndexFields, UniqueMarker]>
+  > {
+    if (typeof options !== "object" || options === null) refuse("the options of index() must be an object");
+    const { unique = false, ...unknownOptions } = options;
+    refuseOptions("index", unknownOptions);
     refuseExtraArguments("index", extra);
-    return new TableDefinition({ ...this.description, indexes: [...this.description.indexes, { name, fields }] });
+    if (typeof unique !== "boolean") refuse('the option "unique" must be true or false');
+    const index = { name, fields, unique };
+    return new TableDefinition({ ...this.description, indexes: [...this.description.indexes, index] });
   }
 }
 

@@ -30,6 +30,17 @@ export const schema = defineSchema({
     .index("by_depot", ["depot", "state", "rate"])
     .primaryKey(["id"]),
   bookings: defineTable({ truck: v.string(), day: v.integer() }).primaryKey(["truck", "day"]),
+  shipments: defineTable({
+    id: v.number(),
+    reference: v.optional(v.string()),
+    state: v.string(),
+    tags: v.optional(v.array(v.string())),
+    drop: v.optional(v.object({ zip: v.string() })),
+  })
+    .primaryKey(["id"])
+    .index("by_reference", ["reference"], { unique: true })
+    .index("by_zip", ["drop.zip"])
+    .index("by_tag", ["state", "tags"]),
   notes: defineTable(v.object({ tags: v.record(v.string(), v.array(v.boolean())) })),
 });
 

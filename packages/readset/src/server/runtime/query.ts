@@ -18,6 +18,16 @@ class RangeConditions implements Range {
     if (extra !== undefined) refuseExtraArguments("eq", [extra]);
     return new RangeConditions([this.conditions, "eq", field, value]);
   }
+  in(field: string, values: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("in", [extra]);
+    if (!Array.isArray(values) && !(values instanceof Set))
+      throw new TypeError("in() takes an array or a Set of values");
+    return new RangeConditions([this.conditions, "in", field, [...values]]);
+  }
+  contains(field: string, element: unknown, extra?: unknown) {
+    if (extra !== undefined) refuseExtraArguments("contains", [extra]);
+    return new RangeConditions([this.conditions, "contains", field, element]);
+  }
   gt(field: string, value: unknown, extra?: unknown) {
     if (extra !== undefined) refuseExtraArguments("gt", [extra]);
     return new RangeConditions([this.conditions, "gt", field, value]);

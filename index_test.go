@@ -1,0 +1,93 @@
+package readset_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+)
+
+type destination struct {
+	Zip     string    `json:"zip"`
+	Floor   *int      `json:"floor,omitzero"`
+	Gate    *int      `json:"gate"`
+	Note    string    `json:"note,omitempty"`
+	Due     time.Time `json:"due"`
+	DepotID int       `json:"depotId,string"`
+}
+
+type shipment struct {
+	ID        int          `json:"id"`
+	Reference *string      `json:"reference"`
+	State     state        `json:"state"`
+	Tags      []state      `json:"tags,omitempty"`
+	Drop      *destination `json:"drop"`
+	Origin    position     `json:"origin,omitzero"`
+	Route     []position   `json:"route"`
+}
+
+func TestUniqueNestedAndArrayIndexes(t *testing.T) {
+	app, f := readset.NewApp(), &fixture{t: t}
+	app.Version = "1"
+	shipments := readset.NewTable[shipment](app, "shipments", "id")
+	byReference := shipments.NewUniqueIndex("by_reference", "reference")
+	byZip, byTag := shipments.NewIndex("by_zip", "drop.zip", "drop.floor"), shipments.NewIndex("by_tag", "state", "tags")
+	readset.Mutation(app, "test:run", func(ctx *readset.MutationContext, _ struct{}) (any, error) { return f.body(ctx) })
+	f.Node = catalogtest.StartApp(t, kvtest.NewStore(host.NewSystem()), app)
+	f.check(func(ctx *readset.MutationContext) {
+		for _, row := range []shipment{
+			{ID: 1, Reference: new("r1"), State: "open", Tags: []state{"a", "b", "a"}, Drop: &destination{Zip: "60601"}},
+			{ID: 2, State: "done", Tags: []state{"a"}, Drop: &destination{Zip: "60601", Floor: new(0)}},
+			{ID: 3, State: "open", Tags: []state{"a"}},
+		} {
+			require.NoError(t, shipments.Insert(ctx, &row))
+		}
+	})
+	f.check(func(ctx *readset.MutationContext) {
+		requireIDs := func(selection readset.Selection[shipment], expected ...int) {
+			var ids []int
+			for row, err := range selection.All() {
+				require.NoError(t, err)
+				ids = append(ids, row.ID)
+			}
+			require.Equal(t, expected, ids)
+		}
+		requireIDs(byReference.Query(ctx).Eq("r1"), 1)
+		requireIDs(byReference.Query(ctx).Eq(nil), 2, 3)
+		requireIDs(byZip.Query(ctx).Eq("60601", nil), 1)
+		requireIDs(byZip.Query(ctx).Eq("60601").Gte(0), 2)
+		requireIDs(byTag.Query(ctx).Eq("open").Contains("a"), 1, 3)
+		requireIDs(byTag.Query(ctx).In([]state{"open", "done"}).Contains("a").Desc(), 3, 2, 1)
+		requireIDs(shipments.Query(ctx).In(3, 1, 3), 1, 3)
+		requireIDs(shipments.Query(ctx).In([]int(nil)))
+		_, err := byTag.Query(ctx).Eq("open", "a").Collect()
+		require.ErrorContains(t, err, "with contains")
+	})
+	_, err := f.run(func(ctx *readset.MutationContext) (any, error) {
+		return nil, shipments.Put(ctx, &shipment{ID: 4, Reference: new("r1")})
+	})
+	require.ErrorContains(t, err, `duplicate in unique index "by_reference" of table "shipments": another row has the same "reference"`)
+}
+
+func TestIndexedPathThatWouldMissRowsIsRefused(t *testing.T) {
+	for path, expected := range map[string]string{
+		"drop.gate":       "stores nil as null",
+		"drop.note":       "is omitted with the zero value",
+		"origin.latitude": "is omitted with the zero value",
+		"drop.due":        "must be a string, bool",
+		"drop.depotId":    "would not sort by its value",
+		"drop.zap":        "is not declared",
+		"route":           "or a slice of those",
+		"route.latitude":  "not through arrays",
+	} {
+		app := &readset.App{Version: "1"}
+		readset.NewTable[shipment](app, "shipments", "id").NewIndex("refused", path)
+		_, err := app.Build()
+		require.ErrorContains(t, err, expected, path)
+	}
+}
