@@ -60,14 +60,14 @@ func (a *tableAccess[Row]) getArena() *rowArena[Row] {
 }
 
 func (a *tableAccess[Row]) allocateRows(count int) []Row {
-	if a.kind != function.Query {
+	if !a.kind.Has(function.Pure) {
 		return make([]Row, count)
 	}
 	return a.getArena().rows.allocate(count)
 }
 
 func (a *tableAccess[Row]) allocatePointers(count int) []*Row {
-	if a.kind != function.Query {
+	if !a.kind.Has(function.Pure) {
 		return make([]*Row, count)
 	}
 	return a.getArena().pointers.allocate(count)

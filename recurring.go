@@ -43,7 +43,7 @@ func encodeArguments(functionName string, arguments any) (encoded []byte, err er
 }
 
 func (a *App) findMutationValidator(name string) *schema.Validator {
-	if declared := a.functions[name]; declared != nil && declared.kind == function.Mutation {
+	if declared := a.functions[name]; declared != nil && declared.kind.Has(function.Schedulable) {
 		return declared.arguments
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/function"
@@ -35,10 +36,27 @@ func (s *Server) addRoutes() {
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployGoPath, http.HandlerFunc(s.serveDeploy))
-	s.jobs.AddRoutes(s.gateway)
+	s.addAdminEndpoints(s.jobs.ListEndpoints())
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	s.gateway.HandleAdmin("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+}
+
+func (s *Server) addAdminEndpoints(endpoints []admin.Endpoint) {
+	for _, endpoint := range endpoints {
+		s.gateway.HandleAdmin(endpoint.Pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var result any
+			body, err := gateway.ReadBody(writer, request, endpoint.MaxBodyBytes)
+			if err == nil {
+				result, err = endpoint.Serve(admin.Request{Parameters: request.URL.Query(), Body: body, Writer: writer})
+			}
+			if err != nil {
+				gateway.WriteError(writer, function.ToStorageError(err), true)
+			} else if result != nil {
+				gateway.WriteJSON(writer, result)
+			}
+		}))
+	}
 }
 
 func (s *Server) serveFunction(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {

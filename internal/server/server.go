@@ -151,7 +151,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	// Until they are deployed, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil && config.PrepareApp == nil)
 	s.addRoutes()
-	(&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).AddRoutes(s.gateway)
+	s.addAdminEndpoints((&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).ListEndpoints())
 	return s, nil
 }
 

@@ -3,14 +3,13 @@
 package bulk
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -41,29 +40,25 @@ type Service struct {
 	Catalog    *catalog.Catalog
 }
 
-// AddRoutes registers the endpoints behind the admin credential.
-func (s *Service) AddRoutes(routes *gateway.Gateway) {
-	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"GET " + SchemaPath:  s.serveSchema,
-		"POST " + ImportPath: s.serveImport,
-		"POST " + StartPath:  s.serveStart,
-		"POST " + FinishPath: s.serveFinish,
-		"GET " + ExportPath:  s.serveExport,
-	} {
-		routes.HandleAdmin(pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if err := serve(writer, request); err != nil {
-				gateway.WriteError(writer, function.ToStorageError(err), true) // every request here is safe to repeat
-			}
-		}))
+// ListEndpoints returns the endpoints at the paths of this package.
+func (s *Service) ListEndpoints() []admin.Endpoint {
+	return []admin.Endpoint{
+		{Pattern: "GET " + SchemaPath, Serve: s.serveSchema},
+		{Pattern: "POST " + ImportPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveImport},
+		{Pattern: "POST " + StartPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveStart},
+		{Pattern: "POST " + FinishPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveFinish},
+		{Pattern: "GET " + ExportPath, Serve: func(request admin.Request) (any, error) {
+			return nil, s.serveExport(request.Writer, request.Parameters)
+		}},
 	}
 }
 
-func (s *Service) serveSchema(writer http.ResponseWriter, _ *http.Request) error {
+func (s *Service) serveSchema(admin.Request) (any, error) {
 	_, current, err := s.getFreshSchema()
-	if err == nil {
-		gateway.WriteJSON(writer, current.Definition)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return current.Definition, nil
 }
 
 func (s *Service) getFreshSchema() (kv.Stamp, *schema.Schema, error) {

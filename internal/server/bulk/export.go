@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -43,12 +44,12 @@ type commitFinder interface {
 	SendCommit(key []byte, id kv.TransactionID, timestamp kv.Timestamp)
 }
 
-func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request) error {
+func (s *Service) serveExport(writer http.ResponseWriter, parameters url.Values) error {
 	at, current, err := s.getFreshSchema()
 	if err != nil {
 		return err
 	}
-	names := request.URL.Query()["table"]
+	names := parameters["table"]
 	for _, name := range names {
 		if _, err := findTable(current, name); err != nil {
 			return err
@@ -62,7 +63,7 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 		defer release()
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
-	reader := snapshotReader{store: s.Store, at: at, isSalvage: request.URL.Query().Get("salvage") == "true", commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
+	reader := snapshotReader{store: s.Store, at: at, isSalvage: parameters.Get("salvage") == "true", commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
 	for position, exported := range current.Tables {
 		if len(names) > 0 && !slices.Contains(names, exported.Name) {
 			continue

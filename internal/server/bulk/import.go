@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -14,8 +13,8 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -78,21 +77,17 @@ func IsClearedBy(column *schema.Column, field value.Value) bool {
 // errNoCommit ends a transaction that is a dry run, was refused or has nothing left to do.
 var errNoCommit = errors.New("nothing to commit")
 
-func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request) error {
-	body, err := gateway.ReadBody(writer, request, MaxImportBytes)
-	if err != nil {
-		return err
-	}
+func (s *Service) serveImport(request admin.Request) (any, error) {
 	var parameters ImportRequest
-	firstLine, lines, _ := bytes.Cut(body, []byte("\n"))
+	firstLine, lines, _ := bytes.Cut(request.Body, []byte("\n"))
 	if err := decodeRequest(firstLine, &parameters); err != nil {
-		return err
+		return nil, err
 	}
 	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
-		return function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
+		return nil, function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
 	var result ImportResult
-	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		attemptResult, writes, err := s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
 		if err == nil || errors.Is(err, errNoCommit) { // or else an earlier attempt may still prove to have committed
 			result = attemptResult
@@ -100,10 +95,9 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 		return writes, err
 	})
 	if err != nil && !errors.Is(err, errNoCommit) {
-		return err
+		return nil, err
 	}
-	gateway.WriteJSON(writer, result)
-	return nil
+	return result, nil
 }
 
 // importRows returns the writes of the rows that the run has not committed, and of the record that they have.

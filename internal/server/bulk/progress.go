@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -15,8 +14,9 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -103,7 +103,7 @@ func (s *Service) locateRun(run *Run, at kv.Stamp) ([]byte, *schema.Table, error
 }
 
 func getEpochKey(target *schema.Table) []byte {
-	return slices.Concat([]byte{kv.CatalogPrefix, 'i'}, target.Primary.GetSpan().Start)
+	return slices.Concat(keyspace.Imports.NewKey(), target.Primary.GetSpan().Start)
 }
 
 func (f *File) getKey(target *schema.Table) []byte {
@@ -134,18 +134,10 @@ func decodeRequest(encoded []byte, parameters any) error {
 	return nil
 }
 
-func readRequest(writer http.ResponseWriter, request *http.Request, parameters any) error {
-	body, err := gateway.ReadBody(writer, request, MaxImportBytes)
-	if err != nil {
-		return err
-	}
-	return decodeRequest(body, parameters)
-}
-
-func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) error {
+func (s *Service) serveStart(request admin.Request) (any, error) {
 	var parameters StartRequest
-	if err := readRequest(writer, request, &parameters); err != nil {
-		return err
+	if err := decodeRequest(request.Body, &parameters); err != nil {
+		return nil, err
 	}
 	var result StartResult
 	var discardedPrefix []byte
@@ -195,17 +187,16 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 		err = s.deletePrefix(discardedPrefix)
 	}
 	if err != nil && !errors.Is(err, errNoCommit) {
-		return err
+		return nil, err
 	}
-	gateway.WriteJSON(writer, result)
-	return nil
+	return result, nil
 }
 
 // serveFinish sets IsFinished in the runs of one command, and deletes their batch records.
-func (s *Service) serveFinish(writer http.ResponseWriter, request *http.Request) error {
+func (s *Service) serveFinish(request admin.Request) (any, error) {
 	var runs []Run
-	if err := readRequest(writer, request, &runs); err != nil {
-		return err
+	if err := decodeRequest(request.Body, &runs); err != nil {
+		return nil, err
 	}
 	batchPrefixes := make([][]byte, len(runs))
 	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {
@@ -232,10 +223,7 @@ func (s *Service) serveFinish(writer http.ResponseWriter, request *http.Request)
 	for index := 0; err == nil && index < len(runs); index++ {
 		err = s.deletePrefix(batchPrefixes[index])
 	}
-	if err == nil {
-		gateway.WriteJSON(writer, struct{}{})
-	}
-	return err
+	return struct{}{}, err
 }
 
 // deletePrefix takes several transactions, since a file may have more batches than one can delete.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,7 +48,9 @@ func refuseBreakingChanges(changes []Change) error {
 
 // signature is what the callers of a function depend on.
 type signature struct {
-	Name       string            `json:"name"`
+	Name string `json:"name"`
+	// Kind is set only for a kind that IsMutation cannot express. A signature is hashed into each Go version, so its form must stay the same.
+	Kind       function.Kind     `json:"kind,omitzero"`
 	IsMutation bool              `json:"isMutation,omitzero"`
 	IsInternal bool              `json:"isInternal,omitzero"`
 	Arguments  *schema.Validator `json:"arguments"` // nil if only the name is known
@@ -55,6 +58,20 @@ type signature struct {
 	RecurringJobs []recurringJob `json:"recurringJobs,omitempty"`
 
 	isUnknown bool // only the name is known
+}
+
+func (s *signature) getKind() function.Kind {
+	if s.IsMutation {
+		return function.Mutation
+	}
+	return cmp.Or(s.Kind, function.Query)
+}
+
+func (s *signature) setKind(kind function.Kind) {
+	s.IsMutation = kind == function.Mutation
+	if s.getKind() != kind {
+		s.Kind = kind
+	}
 }
 
 type recurringJob struct {
@@ -78,7 +95,8 @@ func listSignatures(code Code) ([]signature, error) {
 		if err != nil {
 			return nil, err
 		}
-		described := signature{Name: name, IsMutation: found.Kind() == function.Mutation, IsInternal: found.IsInternal()}
+		described := signature{Name: name, IsInternal: found.IsInternal()}
+		described.setKind(found.Kind())
 		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
 			described.Arguments = typed.GetArgumentValidator()
 		}
@@ -161,8 +179,8 @@ func (l *changeList) compareFunctions(subject string, previous, next signature) 
 	if previous.Arguments == nil || next.Arguments == nil {
 		return
 	}
-	if previous.IsMutation != next.IsMutation {
-		l.addChanged(subject, map[bool]string{true: "becomes a mutation", false: "becomes a query"}[next.IsMutation], true)
+	if previous.getKind() != next.getKind() {
+		l.addChanged(subject, "becomes "+next.getKind().Describe(), true)
 	}
 	if previous.IsInternal != next.IsInternal {
 		l.addChanged(subject, map[bool]string{true: "becomes internal", false: "becomes public"}[next.IsInternal], next.IsInternal)

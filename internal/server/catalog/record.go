@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -138,17 +139,17 @@ func (r *record) compileSchema() *schema.Schema {
 	return schema.Compile(r.Active.Layout, target)
 }
 
-// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', waiting.go 'w', and release d8c76a2 'g'. A release's progress and violation follow
+// A release's progress and violation follow
 // the record that proposed it, so that one range holds everything about the versions before another.
 func getRecordKey(version uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)
+	return binary.BigEndian.AppendUint64(keyspace.CatalogVersions.NewKey(), version)
 }
 
 func getProgressKey(releaseID uint64) []byte  { return append(getRecordKey(releaseID), 'p') }
 func getViolationKey(releaseID uint64) []byte { return append(getRecordKey(releaseID), 'x') }
 
 func getChunkKey(bundleHash string, chunkIndex int) []byte {
-	return append(append([]byte{kv.CatalogPrefix, 'b'}, bundleHash...), byte(chunkIndex))
+	return append(append(keyspace.BundleChunks.NewKey(), bundleHash...), byte(chunkIndex))
 }
 
 func hashContent(content []byte) string {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
 )
 
 // A server whose Go version is not active waits for a deploy. It announces the version in storage: the manifest once, and a
@@ -24,8 +25,8 @@ const (
 
 // The version follows each prefix.
 var (
-	announcementPrefix = []byte{kv.CatalogPrefix, 'w', 't'}
-	manifestPrefix     = []byte{kv.CatalogPrefix, 'w', 'm'}
+	announcementPrefix = keyspace.WaitingGoVersions.NewKey('t')
+	manifestPrefix     = keyspace.WaitingGoVersions.NewKey('m')
 	announcementSpan   = kv.Span{Start: announcementPrefix, End: kv.GetPrefixEnd(announcementPrefix)}
 )
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -129,7 +130,7 @@ func (k keyDescriber) describeRegionStart(start []byte) string {
 	case start[0] == kv.RequestPrefix:
 		return "request records " + k.describeKey(start)
 	case start[0] == kv.CatalogPrefix:
-		return "catalog " + k.describeKey(start)
+		return keyspace.DescribeKey(start) + " " + k.describeKey(start)
 	}
 	return k.describeKey(start)
 }

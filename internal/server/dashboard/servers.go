@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
 )
 
 // Servers do not know or reach each other. Each stores a report once per sampleInterval, and reads those
@@ -28,7 +29,7 @@ const (
 )
 
 // reportPrefix ends with the version of the format. The server's name follows, and the value is a serverReport.
-var reportPrefix = []byte{kv.CatalogPrefix, 's', 1}
+var reportPrefix = keyspace.ServerReports.NewKey(1)
 
 var errNoApp = errors.New("no app is deployed")
 

@@ -26,23 +26,6 @@ type Snapshot interface {
 	Prefetch(keys [][]byte) error
 }
 
-// Kind distinguishes queries from mutations.
-type Kind uint8
-
-// The kinds of function.
-const (
-	Query Kind = iota + 1
-	Mutation
-)
-
-// String returns the name of the kind in the client protocol.
-func (k Kind) String() string {
-	if k == Mutation {
-		return "mutation"
-	}
-	return "query"
-}
-
 // Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous
 // caller, and immutable.
 type Identity map[string]string

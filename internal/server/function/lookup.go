@@ -11,10 +11,8 @@ func FindCallable(program Program, name string, kind Kind, isAdmin bool) (Functi
 		return nil, err
 	case found.IsInternal() && !isAdmin:
 		return nil, NewNotFoundError(name)
-	case found.Kind() == Mutation && kind == Query:
-		return nil, NewError(errorcode.InvalidRequest, "function %q is a mutation, not a query", name)
 	case found.Kind() != kind:
-		return nil, NewError(errorcode.InvalidRequest, "function %q is a query, not a mutation", name)
+		return nil, NewError(errorcode.InvalidRequest, "function %q is %s, not %s", name, found.Kind().Describe(), kind.Describe())
 	}
 	return found, nil
 }

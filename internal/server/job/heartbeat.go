@@ -5,11 +5,12 @@ import (
 	"math/rand/v2"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/keyspace"
 )
 
 // heartbeatKey holds the timestamp at which some server last finished a late job. A scan of the queue cannot tell
 // whether such a server or a cancellation removed a job.
-var heartbeatKey = []byte{kv.CatalogPrefix, 'h'}
+var heartbeatKey = keyspace.JobHeartbeat.NewKey()
 
 // writeHeartbeat ignores errors, which can only make a standby take over.
 func (r *Runner) writeHeartbeat() {

@@ -3,13 +3,14 @@ package job
 import (
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/jobstore"
 )
 
@@ -44,21 +45,22 @@ func describeJob(job *jobstore.Job) Description {
 		ID: job.ID.String(), State: job.State, Function: job.Function, Arguments: job.Arguments, DueTime: job.DueTime.UTC(),
 		Name: job.Name, Schedule: job.Schedule, FailureCount: job.FailureCount, FailureTime: job.FailureTime.UTC(),
 	}
-	if job.Failure != nil {
-		description.Error = gateway.DescribeError(job.Failure, true)
+	if failure := job.Failure; failure != nil {
+		description.Error = &protocol.Error{Code: failure.Code, Message: failure.Message, Data: failure.Data, Detail: failure.Detail}
 	}
 	return description
 }
 
-// AddRoutes registers the endpoints behind the admin credential.
-func (r *Runner) AddRoutes(routes *gateway.Gateway) {
-	routes.HandleAdmin("GET "+ListPath, http.HandlerFunc(r.serveList))
-	routes.HandleAdmin("POST "+RetryPath, newChangeHandler(r.RetryJob))
-	routes.HandleAdmin("POST "+CancelPath, newChangeHandler(r.CancelJob))
+// ListEndpoints returns the endpoints behind `readset job`.
+func (r *Runner) ListEndpoints() []admin.Endpoint {
+	return []admin.Endpoint{
+		{Pattern: "GET " + ListPath, Serve: func(request admin.Request) (any, error) { return nil, r.serveList(request.Writer, request.Parameters) }},
+		newChangeEndpoint(RetryPath, r.RetryJob),
+		newChangeEndpoint(CancelPath, r.CancelJob),
+	}
 }
 
-func (r *Runner) serveList(writer http.ResponseWriter, request *http.Request) {
-	parameters := request.URL.Query()
+func (r *Runner) serveList(writer http.ResponseWriter, parameters url.Values) error {
 	writer.Header().Set("Content-Type", "application/jsonl")
 	encoder, hasWritten := json.NewEncoder(writer), false
 	var encodeErr error
@@ -68,27 +70,22 @@ func (r *Runner) serveList(writer http.ResponseWriter, request *http.Request) {
 	})
 	switch {
 	case err == nil && encodeErr == nil:
+		return nil
 	case hasWritten:
 		if err != nil {
 			r.Logger.Warn("could not list the scheduled mutations", "error", err)
 		}
 		panic(http.ErrAbortHandler) // the list must not look complete
 	default:
-		gateway.WriteError(writer, function.ToStorageError(err), true)
+		return err
 	}
 }
 
-func newChangeHandler(change func(id string) error) http.HandlerFunc {
-	const maxBodyBytes = 1 << 20
-	return func(writer http.ResponseWriter, request *http.Request) {
+func newChangeEndpoint(path string, change func(id string) error) admin.Endpoint {
+	return admin.Endpoint{Pattern: "POST " + path, MaxBodyBytes: 1 << 20, Serve: func(request admin.Request) (any, error) {
 		var ids []string
-		body, err := gateway.ReadBody(writer, request, maxBodyBytes)
-		if err == nil && (json.Unmarshal(body, &ids) != nil || len(ids) > MaxIDCount) {
-			err = function.NewError(errorcode.InvalidRequest, "the body must be a JSON array of at most %d job ids", MaxIDCount)
-		}
-		if err != nil {
-			gateway.WriteError(writer, err, true)
-			return
+		if json.Unmarshal(request.Body, &ids) != nil || len(ids) > MaxIDCount {
+			return nil, function.NewError(errorcode.InvalidRequest, "the body must be a JSON array of at most %d job ids", MaxIDCount)
 		}
 		errs := make([]error, len(ids))
 		var changes sync.WaitGroup
@@ -102,6 +99,6 @@ func newChangeHandler(change func(id string) error) http.HandlerFunc {
 				causes[ids[index]] = function.GetMessage(err)
 			}
 		}
-		gateway.WriteJSON(writer, causes)
-	}
+		return causes, nil
+	}}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -105,9 +106,9 @@ func appendTime(dst []byte, instant time.Time) []byte {
 }
 
 var (
-	queuePrefix  = []byte{kv.CatalogPrefix, 'j'}
-	recordPrefix = []byte{kv.CatalogPrefix, 'k', 'r'}
-	failedPrefix = []byte{kv.CatalogPrefix, 'k', 'f'}
+	queuePrefix  = keyspace.JobQueue.NewKey()
+	recordPrefix = keyspace.JobRecords.NewKey('r')
+	failedPrefix = keyspace.JobRecords.NewKey('f')
 )
 
 // The spans of the stored keys. They are immutable.

@@ -22,7 +22,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 	if err != nil && function.ToError(err).Code.IsRetryable() {
 		return "", s.Abort(err)
 	}
-	if err != nil || target.Kind() != function.Mutation {
+	if err != nil || !target.Kind().Has(function.Schedulable) {
 		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation", name)
 	}
 	if arguments, err = target.CanonicalizeArguments(arguments); err != nil {

@@ -168,8 +168,8 @@ func (s *Session) newReadLimitError() error {
 }
 
 func (s *Session) checkWritable() error {
-	if s.err == nil && s.kind != function.Mutation {
-		return function.NewUsageError("a query cannot write; use a mutation")
+	if s.err == nil && !s.kind.Has(function.Writes) {
+		return function.NewUsageError("%s cannot write; use a mutation", s.kind.Describe())
 	}
 	return s.err
 }

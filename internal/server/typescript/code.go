@@ -44,7 +44,7 @@ type module struct {
 // declaration is an element of the result of describeFunctions in the runtime.
 type declaration struct {
 	Name       string          `json:"name"`
-	Kind       string          `json:"kind"`
+	Kind       function.Kind   `json:"kind"`
 	Visibility string          `json:"visibility"`
 	Arguments  json.RawMessage `json:"arguments"`
 	Returns    json.RawMessage `json:"returns"` // nil if the result is not checked
@@ -163,12 +163,8 @@ func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 		instances := newInstancePool(maxIdleBytes / int64(len(c.modules)))
 		for index, declared := range loaded.functions {
 			name := loaded.getFunctionName(index)
-			kind := function.Query
-			if declared.Kind == "mutation" {
-				kind = function.Mutation
-			}
 			bound.functions[name] = &boundFunction{
-				program: bound, module: loaded, index: index, name: name, kind: kind, instances: instances,
+				program: bound, module: loaded, index: index, name: name, kind: declared.Kind, instances: instances,
 				version: xxh3.HashString(fmt.Sprintf("%s %x %x", name, loaded.codeHash, tables.Hash)),
 			}
 		}

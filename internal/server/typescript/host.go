@@ -111,7 +111,7 @@ func (i *instance) getClaim(arguments []quickjs.Value) (quickjs.Value, error) {
 
 // checkImpure refuses a source of nondeterminism in a query.
 func (i *instance) checkImpure(source string) error {
-	if i.function == nil || i.function.kind == function.Mutation {
+	if i.function == nil || !i.function.kind.Has(function.Pure) {
 		return nil
 	}
 	return i.refuse(function.NewUsageError("a query cannot use %s, because its result must depend only on the database, "+

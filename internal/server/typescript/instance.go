@@ -174,7 +174,7 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 // callHandler runs the function until no work is left, and returns its result as JSON.
 func (i *instance) callHandler() ([]byte, error) {
 	context := i.queryContext
-	if i.function.kind == function.Mutation {
+	if i.function.kind.Has(function.Writes) {
 		context = i.mutationContext
 	}
 	arguments, err := i.vm.ParseJSON(string(i.call.Arguments))

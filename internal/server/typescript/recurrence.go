@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -45,7 +46,7 @@ func parseRecurrences(text []byte) (declarations []recurrence.Declaration, err e
 func (c *Code) findMutationValidator(name string) *schema.Validator {
 	for _, loaded := range c.modules {
 		for index, declared := range loaded.functions {
-			if declared.Kind == "mutation" && loaded.getFunctionName(index) == name {
+			if declared.Kind.Has(function.Schedulable) && loaded.getFunctionName(index) == name {
 				return declared.validator
 			}
 		}

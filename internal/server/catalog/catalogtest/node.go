@@ -94,7 +94,7 @@ func (n *Node) Call(name, arguments string) (string, error) {
 		return "", err
 	}
 	var outcome function.Outcome
-	if callee.Kind() == function.Mutation {
+	if callee.Kind().Has(function.Writes) {
 		request := mutation.Request{Function: name, Arguments: []byte(arguments), Identity: n.Identity, IsAdmin: true, ID: uuid.Must(uuid.NewV7())}
 		var reply mutation.Reply
 		reply, err = mutation.NewExecutor(n.Transactor, n.Catalog, batch.NewPool(host.NewSystem(), 1, n.Store.Flush)).Execute(request, Timeout)

@@ -1,0 +1,50 @@
+// Package keyspace divides the keys under kv.CatalogPrefix among the packages of a server.
+package keyspace
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+// Area is the byte that follows kv.CatalogPrefix.
+type Area byte
+
+// The areas. They are stored, so never change or reuse a byte.
+const (
+	BundleChunks      Area = 'b'
+	RetiredGoVersions Area = 'g' // only earlier releases use it
+	JobHeartbeat      Area = 'h'
+	Imports           Area = 'i'
+	JobQueue          Area = 'j'
+	JobRecords        Area = 'k'
+	ServerReports     Area = 's'
+	CatalogVersions   Area = 'v'
+	WaitingGoVersions Area = 'w'
+)
+
+// descriptions has every area, so the compiler refuses a byte that is used twice.
+var descriptions = map[Area]string{
+	BundleChunks:      "bundles",
+	RetiredGoVersions: "retired Go versions",
+	JobHeartbeat:      "job heartbeat",
+	Imports:           "import progress",
+	JobQueue:          "job queue",
+	JobRecords:        "job records",
+	ServerReports:     "server reports",
+	CatalogVersions:   "versions",
+	WaitingGoVersions: "waiting Go versions",
+}
+
+// NewKey returns the key of the area that ends with suffix. Appending to the key copies it.
+func (a Area) NewKey(suffix ...byte) []byte {
+	return slices.Clip(append([]byte{kv.CatalogPrefix, byte(a)}, suffix...))
+}
+
+// DescribeKey names the area of a key under kv.CatalogPrefix, for an operator.
+func DescribeKey(key []byte) string {
+	if len(key) < 2 || descriptions[Area(key[1])] == "" {
+		return "catalog"
+	}
+	return "catalog: " + descriptions[Area(key[1])]
+}
