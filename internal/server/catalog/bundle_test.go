@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -108,4 +109,17 @@ func TestPreviousVersionServesWhileASlowBundleLoads(t *testing.T) {
 	require.NoError(t, <-deployed)
 	require.Equal(t, `"plain2"`, node.MustCall(t, "items:version", ""))
 	require.EqualValues(t, 2, loadCount.Load())
+}
+
+func TestCompressedBundleWaitsForTheClusterVersion(t *testing.T) {
+	c, directory := newCluster(t), t.TempDir()
+	source := `import { defineSchema } from "readset/server"; export default defineSchema({}); export const text = "` + string(bytes.Repeat([]byte("x"), 5<<20)) + `";`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "schema.ts"), []byte(source), 0o600))
+	bundle, err := typescript.Build(directory)
+	require.NoError(t, err)
+	c.store.SetClusterVersion(clusterversion.Initial)
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, slog.Default()) }})
+	require.ErrorContains(t, c.deploy(node, string(bundle)), "finish the upgrade")
+	c.store.SetClusterVersion(clusterversion.Versioned)
+	require.NoError(t, c.deploy(node, string(bundle)))
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -13,6 +14,11 @@ type Code interface {
 	ListFunctions() []string
 	// Bind returns the functions, running on a schema that has the declared tables.
 	Bind(tables *schema.Schema) (function.Program, error)
+}
+
+// versionedCode is Code that the servers of an earlier cluster version may be unable to load.
+type versionedCode interface {
+	GetMinClusterVersion() clusterversion.Version
 }
 
 // GoApp is the Go code that is compiled into this server.

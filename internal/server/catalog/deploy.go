@@ -57,6 +57,9 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 	if err != nil {
 		return Deployment{}, newRefusal("%v", err)
 	}
+	if versioned, hasMinimum := code.(versionedCode); hasMinimum && c.Store.GetClusterVersion() < versioned.GetMinClusterVersion() {
+		return Deployment{}, newRefusal("a bundle of this size needs cluster version %d; finish the upgrade of the cluster, and deploy again", versioned.GetMinClusterVersion())
+	}
 	deployed := newComponent(hashContent(bundle), code)
 	var chunks []kv.Pair
 	for chunk := range slices.Chunk(bundle, bundleChunkBytes) {

@@ -5,7 +5,6 @@
 package typescript
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,9 +19,6 @@ import (
 	library "github.com/readset/readset/packages/readset/src/server"
 )
 
-// bundleFormat versions the stored bundle, including what the runtime expects of the library in it.
-const bundleFormat = 1
-
 const (
 	schemaModule     = "schema"
 	libraryName      = "readset/server"
@@ -32,19 +28,6 @@ const (
 )
 
 var sourceExtensions = []string{".ts", ".mts", ".js", ".mjs"}
-
-// bundle is what a deploy stores.
-type bundle struct {
-	Format  int             `json:"format"`
-	Modules []bundledModule `json:"modules"`
-}
-
-// bundledModule is one ES module without imports.
-type bundledModule struct {
-	Name      string `json:"name"` // the path in the app directory, without its extension
-	Code      string `json:"code"`
-	SourceMap string `json:"sourceMap"`
-}
 
 // Build bundles the schema and the modules of an app directory. Equal sources give equal bundles.
 // Each line of a compile error starts with "file:line:column".
@@ -74,13 +57,13 @@ func buildBundle(root string, onRead func(file string)) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := bundle{Format: bundleFormat}
+	var modules []bundledModule
 	for _, entry := range entryPoints {
 		name := entry.OutputPath
 		code, sourceMap := outputs[name+".js"], outputs[name+".js.map"]
-		result.Modules = append(result.Modules, bundledModule{Name: name, Code: correctAsyncFields(restoreSwitchFunctions(code, sourceMap)), SourceMap: sourceMap})
+		modules = append(modules, bundledModule{Name: name, Code: correctAsyncFields(restoreSwitchFunctions(code, sourceMap)), SourceMap: sourceMap})
 	}
-	return json.Marshal(result)
+	return encodeBundle(modules)
 }
 
 // resolveDirectory returns the path by which esbuild knows appDirectory.

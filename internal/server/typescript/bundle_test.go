@@ -1,7 +1,9 @@
 package typescript
 
 import (
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -66,7 +68,7 @@ func TestBrokenSchemasAreRefused(t *testing.T) {
 		_, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": source}), defaultLimits)
 		assert.ErrorContains(t, err, expected)
 	}
-	_, err = Load([]byte(`{"format": 2, "modules": 0}`), slog.Default())
+	_, err = Load([]byte(`{"format": 3, "modules": 0}`), slog.Default())
 	assert.ErrorContains(t, err, "upgrade the server")
 }
 
@@ -87,4 +89,22 @@ func TestVersionFollowsTheModuleAndItsImports(t *testing.T) {
 	changed := getVersions(map[string]string{"shared.ts": `export const limit = 2;`})
 	assert.NotEqual(t, original[0], changed[0])
 	assert.Equal(t, original[1], changed[1])
+}
+
+func TestBundleStoresALibraryOnce(t *testing.T) {
+	const moduleCount = 25
+	library, random := []byte("export default ["), rand.New(rand.NewPCG(1, 1))
+	for len(library) < 1<<20 {
+		library = fmt.Appendf(library, "%q,\n", fmt.Sprint(random.Perm(100)))
+	}
+	files := map[string]string{"node_modules/large/index.js": string(library) + `"last"];`}
+	for index := range moduleCount {
+		files[fmt.Sprintf("m%d.ts", index)] = testImports + fmt.Sprintf(`import texts from "large"; export const get = query(() => texts.at(-1) + %d);`, index)
+	}
+	encodedBundle, err := Build(writeApp(t, files))
+	require.NoError(t, err)
+	require.Less(t, len(encodedBundle), len(library))
+	app, err := loadBundle(t, encodedBundle, defaultLimits)
+	require.NoError(t, err)
+	require.Equal(t, `"last24"`, app.requireValue("m24:get", "{}"))
 }

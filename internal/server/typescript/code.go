@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
@@ -24,6 +25,7 @@ const moduleFileName = "module.js"
 type Code struct {
 	logger      *slog.Logger
 	limits      quickjs.Limits
+	format      int // of the bundle
 	definition  schema.Definition
 	modules     []*module // those that export functions
 	recurrences recurrence.Set
@@ -60,14 +62,11 @@ func Load(encodedBundle []byte, logger *slog.Logger) (*Code, error) {
 
 func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Limits) (*Code, error) {
 	code := &Code{logger: logger, limits: limits, moduleFailures: map[string]error{}}
-	var decoded bundle
-	err := json.Unmarshal(encodedBundle, &decoded)
-	if decoded.Format > bundleFormat {
-		return code, fmt.Errorf("the bundle has format %d, but this server reads only format %d; upgrade the server", decoded.Format, bundleFormat)
-	}
+	decoded, err := decodeBundle(encodedBundle)
 	if err != nil {
-		return code, fmt.Errorf("decode the bundle: %w", err)
+		return code, err
 	}
+	code.format = decoded.Format
 	if !slices.ContainsFunc(decoded.Modules, func(source bundledModule) bool { return source.Name == schemaModule }) {
 		return code, errors.New("the bundle has no schema")
 	}
@@ -144,6 +143,14 @@ func (m *module) getFunctionName(index int) string { return m.name + ":" + m.fun
 
 // GetDefinition returns the tables of schema.ts.
 func (c *Code) GetDefinition() schema.Definition { return c.definition }
+
+// GetMinClusterVersion returns the cluster version from which every server can load the bundle.
+func (c *Code) GetMinClusterVersion() clusterversion.Version {
+	if c.format == compressedFormat {
+		return clusterversion.Versioned
+	}
+	return clusterversion.Initial
+}
 
 // ListFunctions returns the name of each function as "module:export".
 func (c *Code) ListFunctions() []string {

@@ -1,0 +1,84 @@
+package typescript
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// The formats of a stored bundle. A format includes what the runtime expects of the library in the bundle.
+const (
+	plainFormat = 1
+	// compressedFormat has a window that spans several modules, so it stores a library once however many import it.
+	compressedFormat = 2
+)
+
+const (
+	// maxPlainBytes is the size of the largest bundle in plainFormat, which a cluster of any version accepts.
+	maxPlainBytes = 4 << 20
+	// maxUncompressedBytes bounds the memory of a loaded bundle, in which each module has its own code.
+	maxUncompressedBytes   = 512 << 20
+	compressionWindowBytes = 32 << 20
+)
+
+// bundle is what a deploy stores.
+type bundle struct {
+	Format  int             `json:"format"`
+	Modules []bundledModule `json:"modules,omitempty"`
+	// Compressed is a bundle in plainFormat, compressed with Zstandard.
+	Compressed []byte `json:"compressed,omitempty"`
+}
+
+// bundledModule is one ES module without imports.
+type bundledModule struct {
+	Name      string `json:"name"` // the path in the app directory, without its extension
+	Code      string `json:"code"`
+	SourceMap string `json:"sourceMap"`
+}
+
+func encodeBundle(modules []bundledModule) ([]byte, error) {
+	plain, err := json.Marshal(bundle{Format: plainFormat, Modules: modules})
+	if err != nil || len(plain) <= maxPlainBytes {
+		return plain, err
+	}
+	if len(plain) > maxUncompressedBytes {
+		return nil, fmt.Errorf("the %d modules, each with its imports, have %d bytes, which exceeds the limit of %d; import large packages in fewer modules",
+			len(modules), len(plain), maxUncompressedBytes)
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(bundle{Format: compressedFormat, Compressed: encoder.EncodeAll(plain, nil)})
+}
+
+// decodeBundle returns a bundle with its Modules.
+func decodeBundle(encoded []byte) (decoded bundle, err error) {
+	err = json.Unmarshal(encoded, &decoded)
+	if decoded.Format > compressedFormat {
+		return decoded, fmt.Errorf("the bundle has format %d, but this server reads formats up to %d; upgrade the server", decoded.Format, compressedFormat)
+	}
+	if err == nil && decoded.Format == compressedFormat {
+		decoded.Modules, err = decompressModules(decoded.Compressed)
+	}
+	if err != nil {
+		return decoded, fmt.Errorf("decode the bundle: %w", err)
+	}
+	return decoded, nil
+}
+
+func decompressModules(compressed []byte) ([]bundledModule, error) {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxUncompressedBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	text, err := decoder.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, err
+	}
+	var plain bundle
+	err = json.Unmarshal(text, &plain)
+	return plain.Modules, err
+}
