@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
 )
 
 // Query declares a function that clients can call and subscribe to. name has the form
@@ -95,7 +96,11 @@ func declareFunction[Arguments, Result any](
 		if frame.result, err = handler(&frame.ctx, frame.arguments); err != nil {
 			return nil, err
 		}
-		if dst, err = resultCodec.AppendJSON(dst, &frame.result); err != nil {
+		dst, err = resultCodec.AppendJSON(dst, &frame.result)
+		if errors.Is(err, codec.ErrTooLarge) {
+			return nil, function.NewLimitError("the result exceeds the limit of %d bytes", table.MaxResultBytes)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("encode the result: %w", err)
 		}
 		return dst, nil

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"math"
 	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,4 +126,10 @@ func FuzzStorePlainStringsMatchesLibrary(f *testing.F) {
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+func TestEncodingStopsAtTheSizeLimit(t *testing.T) {
+	terabyte := slices.Repeat([]string{strings.Repeat("x", 1<<20)}, 1<<20)
+	_, err := For[[]string]().AppendJSON(nil, &terabyte)
+	require.ErrorIs(t, err, ErrTooLarge)
 }

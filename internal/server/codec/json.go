@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -22,7 +21,8 @@ import (
 // maxEncodeDepth stops a pointer cycle before it overflows the stack, which would end the process.
 const maxEncodeDepth = 1000
 
-const largeBufferBytes = 64 << 10
+// ErrTooLarge ends an encoding that has exceeded value.MaxJSONBytes.
+var ErrTooLarge = errors.New("the JSON form of the value is too large")
 
 // libraryOptions is encoding/json, except that names are case-sensitive, nil slices and maps are
 // empty, and HTML is not escaped.
@@ -208,9 +208,10 @@ func (e *DataError) Unwrap() error { return e.error }
 func (c *Codec) appendSlice(dst []byte, slice *sliceHeader, depth int) (_ []byte, err error) {
 	dst = append(dst, '[')
 	for index := range slice.length {
-		if length := len(dst); length > largeBufferBytes && cap(dst)-length < length/8 {
-			dst = slices.Grow(dst, length) // append would grow it by a quarter, and so copy it five times over
+		if len(dst) > value.MaxJSONBytes {
+			return nil, ErrTooLarge
 		}
+		dst = value.GrowLargeBuffer(dst)
 		if dst, err = c.element.appendJSON(dst, unsafe.Add(slice.data, uintptr(index)*c.element.size), depth+1); err != nil {
 			return nil, prependStep(err, "["+strconv.Itoa(index)+"]")
 		}

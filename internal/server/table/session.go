@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // Limits of a row and of one run of a function.
@@ -27,7 +28,7 @@ const (
 	MaxWriteCount = 200_000 // rows written
 	// MaxWriteBytes leaves room in a transaction for its read set and its reply.
 	MaxWriteBytes  = kv.MaxTransactionBytes / 4 * 3
-	MaxResultBytes = 64 << 20
+	MaxResultBytes = value.MaxJSONBytes
 )
 
 // Session is the database as one run of a function sees it. It is not safe for concurrent use.
@@ -50,6 +51,8 @@ type Session struct {
 type usage struct {
 	readCount, readBytes, writeCount, writeBytes int
 }
+
+func (u usage) isLarge() bool { return u.readCount > MaxReadCount/16 || u.readBytes > MaxReadBytes/16 }
 
 // scratch is memory that later sessions reuse.
 type scratch struct {
@@ -102,6 +105,10 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 	}
 	if thrown == nil && len(result) > MaxResultBytes {
 		thrown = function.NewLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)
+	}
+	if thrown != nil && thrown.Code == errorcode.LimitExceeded && s.kind == function.Query && s.usage.isLarge() {
+		// As a result, the error would register the whole read set, and each write to that would repeat the run.
+		return function.Outcome{ClaimsRead: s.claimsRead}, thrown
 	}
 	if thrown != nil {
 		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil

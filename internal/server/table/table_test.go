@@ -106,6 +106,23 @@ func TestLimitsOfOneRun(t *testing.T) {
 	require.NoError(t, session.Err(), "a limit is a result, not a void run")
 }
 
+func TestLimitErrorAfterLargeReadsVoidsAQuery(t *testing.T) {
+	f, thrown := newFixture(t), function.NewLimitError("too large")
+	finishAfterReads := func(readCount int) (function.Outcome, error) {
+		session := f.open(function.Query)
+		for range readCount {
+			_, err := session.Get(f.loads, newLoad("a", 0, 0)[:2])
+			require.NoError(t, err)
+		}
+		return session.Finish(nil, thrown)
+	}
+	outcome, err := finishAfterReads(10)
+	require.NoError(t, err)
+	require.Equal(t, thrown, outcome.Thrown)
+	_, err = finishAfterReads(MaxReadCount / 10)
+	require.Equal(t, thrown, err)
+}
+
 func TestSnapshotErrorVoidsRun(t *testing.T) {
 	f := newFixture(t)
 	session := f.open(function.Mutation)

@@ -9,7 +9,6 @@ import (
 type cursor struct {
 	rows     *selection
 	iterator *table.Iterator // nil once closed
-	result   quickjs.IteratorResult
 }
 
 // openCursor takes a Selection, and returns the index of a new cursor in run.cursors.
@@ -47,10 +46,10 @@ func (i *instance) advanceCursor(arguments []quickjs.Value) (quickjs.Value, erro
 	current := i.findCursor(arguments[0])
 	object, err := i.readAcceptedRow(current)
 	if object != quickjs.Undefined {
-		return current.result.Build(i.vm, object, false), nil
+		return i.iteratorResult.Build(i.vm, object, false), nil
 	}
 	if _, _ = i.closeCursor(arguments); err == nil {
-		return current.result.Build(i.vm, quickjs.Undefined, true), nil
+		return i.iteratorResult.Build(i.vm, quickjs.Undefined, true), nil
 	}
 	promise := i.vm.NewPromise()
 	return promise, i.settle(promise, quickjs.Undefined, err, nil)

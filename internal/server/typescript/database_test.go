@@ -2,6 +2,7 @@ package typescript
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -271,5 +272,37 @@ func TestACorruptRowEndsTheRun(t *testing.T) {
 		failure, isClassified := errors.AsType[*function.Error](err)
 		require.True(t, isClassified, "%s: %v", name, err)
 		assert.Contains(t, failure.Message+failure.Detail, value.ErrCorruptRow.Error(), name)
+	}
+}
+
+func TestLoopsThatKeepNothingRunInBoundedMemory(t *testing.T) {
+	const rowCount = 8000
+	loops := map[string]string{
+		"forAwait":  `for await (const row of rows) sum += row.rate;`,
+		"next":      `for (let iterator = rows[Symbol.asyncIterator](), step; !(step = await iterator.next()).done; ) sum += step.value.rate;`,
+		"generator": `for await (const row of (async function* () { yield* rows; })()) sum += row.rate;`,
+		"filter":    `await rows.filter((row) => void (sum += row.rate)).collect();`,
+		"get":       `for await (const { id } of rows) sum += (await db.get("loads", id)).rate;`,
+		"take":      `for await (const { id } of rows) sum += (await rows.withIndex("primary", (q) => q.eq("id", id)).take(1))[0].rate;`,
+		"keepSome":  `const kept = []; for await (const row of rows) if (row.id.endsWith("000")) kept.push(row); for (const row of kept) sum += row.extra[0].length;`,
+	}
+	source := testImports + `export const seed = mutation({ args: { start: v.number() }, handler({ db }, { start }) {
+		for (let n = 0; n < 100; n++) db.insert("loads", { id: String(1e6 + start + n), depot: "é", rate: 1, extra: ["x".repeat(1000)] });
+	} });`
+	for name, loop := range loops {
+		source += `export const ` + name + ` = query(async ({ db }) => { const rows = db.query("loads"); let sum = 0; ` + loop + ` return sum; });`
+	}
+	limits := defaultLimits
+	limits.MemoryBytes, limits.RunTime = 4<<20, 100*limits.RunTime
+	app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": source}), limits)
+	require.NoError(t, err)
+	for start := 0; start < rowCount; start += 100 {
+		app.requireValue("app:seed", fmt.Sprintf(`{"start":%d}`, start))
+	}
+	for name := range loops {
+		t.Run(name, func(t *testing.T) {
+			app.t = t
+			require.Equal(t, fmt.Sprint(rowCount), app.requireValue("app:"+name, "{}"))
+		})
 	}
 }

@@ -34,12 +34,14 @@ type instance struct {
 
 // run is the state of the current run. It has no function and no session while a module loads.
 type run struct {
-	function *boundFunction
-	call     function.Call
-	snapshot waitingSnapshot
-	session  *table.Session
-	cursors  []*cursor // nil where closed
-	random   *rand.Rand
+	function        *boundFunction
+	call            function.Call
+	snapshot        waitingSnapshot
+	session         *table.Session
+	cursors         []*cursor // nil where closed
+	random          *rand.Rand
+	iteratorResult  quickjs.IteratorResult
+	lastScanPromise quickjs.Value // the next scan recycles it
 	// hostErrors maps each Error that Go made to its cause, which the caller may see.
 	hostErrors   map[quickjs.Value]*function.Error
 	logLineCount int

@@ -85,7 +85,7 @@ func (i *instance) newEnqueuer(kind operationKind) quickjs.HostFunction {
 		if len(q.operations) < maxQueuedCount && q.sizeBytes < maxQueuedBytes {
 			return pending.promise, nil
 		}
-		return pending.promise, i.flushOperations()
+		return pending.promise.Retain(), i.flushOperations()
 	}
 }
 
@@ -170,6 +170,7 @@ func (i *instance) flushOperations() error {
 		var result quickjs.Value
 		result, err = i.executeOperation(&pending)
 		err = i.settle(pending.promise, result, err, &pending.site)
+		i.vm.Recycle(pending.promise)
 	}
 	q.reset()
 	return err
@@ -209,10 +210,11 @@ func (o *operation) listFields() []value.Value {
 	return fields
 }
 
-// settle fulfills promise with result or rejects it with err. It returns an error that ends the run.
+// settle fulfills promise with result, whose reference it takes over, or rejects it with err. It returns an error that ends the run.
 func (i *instance) settle(promise, result quickjs.Value, err error, site *quickjs.CallSite) error {
 	if err == nil {
 		i.vm.Fulfill(promise, result)
+		i.vm.Recycle(result)
 		return nil
 	}
 	err = i.toException(err, site)

@@ -32,7 +32,10 @@ func (i *instance) newScanner(read func(*selection, []quickjs.Value) (quickjs.Va
 			result, err = read(rows, arguments[1:])
 		}
 		promise := i.vm.NewPromise()
-		return promise, i.settle(promise, result, err, nil)
+		err = i.settle(promise, result, err, nil)
+		i.vm.Recycle(i.lastScanPromise)
+		i.lastScanPromise = promise
+		return promise, err
 	}
 }
 
@@ -177,6 +180,7 @@ func (i *instance) filterRow(rows *selection, row value.Row) (quickjs.Value, err
 		err = i.flushWrites() // of the filter, which the rest of the scan must see
 	}
 	if err != nil || !isAccepted.IsTrue() {
+		i.vm.Recycle(object)
 		return quickjs.Undefined, err
 	}
 	return object, nil
@@ -228,7 +232,14 @@ func (i *instance) takeRows(rows *selection, arguments []quickjs.Value) (quickjs
 		return quickjs.Undefined, err
 	}
 	objects, err := i.scanRows(rows, count)
-	return i.vm.NewArray(objects), err
+	return i.newRowArray(objects), err
+}
+
+// newRowArray takes over the caller's references to objects.
+func (i *instance) newRowArray(objects []quickjs.Value) quickjs.Value {
+	array := i.vm.NewArray(objects)
+	i.vm.Recycle(objects...)
+	return array
 }
 
 func (i *instance) takeFirstRow(rows *selection, _ []quickjs.Value) (quickjs.Value, error) {
@@ -268,7 +279,7 @@ func (i *instance) takePage(rows *selection, arguments []quickjs.Value) (quickjs
 		return len(objects) > previousCount, err
 	})
 	shape := i.vm.NewShape([]quickjs.Atom{i.vm.NewAtom("page"), i.vm.NewAtom("isDone"), i.vm.NewAtom("continueCursor")})
-	fields := []quickjs.Value{i.vm.NewArray(objects), quickjs.NewBoolean(end.IsDone), i.vm.NewString(end.ContinueCursor)}
+	fields := []quickjs.Value{i.newRowArray(objects), quickjs.NewBoolean(end.IsDone), i.vm.NewString(end.ContinueCursor)}
 	return i.vm.NewObject(shape, fields), err
 }
 

@@ -295,3 +295,16 @@ func loadWord(text string) uint64 {
 	return uint64(text[0]) | uint64(text[1])<<8 | uint64(text[2])<<16 | uint64(text[3])<<24 |
 		uint64(text[4])<<32 | uint64(text[5])<<40 | uint64(text[6])<<48 | uint64(text[7])<<56
 }
+
+// MaxJSONBytes is the size of the largest text that a function may produce. Encoders stop soon after it.
+const MaxJSONBytes = 64 << 20
+
+// GrowLargeBuffer doubles a large buffer that is nearly full. append would grow it by a quarter, and so copy it five times over.
+func GrowLargeBuffer(buffer []byte) []byte {
+	const minLargeBytes = 64 << 10
+	length := len(buffer)
+	if length < minLargeBytes || cap(buffer)-length >= length/8 || cap(buffer) > MaxJSONBytes {
+		return buffer
+	}
+	return append(make([]byte, 0, min(2*length, MaxJSONBytes+minLargeBytes)), buffer...)
+}

@@ -51,6 +51,20 @@ func (v Value) Disown() Value {
 	return v
 }
 
+// Recycle releases values once the heap has grown. Until then, freeing them would cost more than their memory.
+func (vm *VM) Recycle(values ...Value) {
+	if vm.hasLargeHeap() {
+		for _, v := range values {
+			vm.Release(v)
+		}
+	}
+}
+
+func (vm *VM) hasLargeHeap() bool {
+	const maxSmallGrowthBytes = 512 << 10
+	return vm.arena.getHeader().usedBytes-len(vm.snapshot) > maxSmallGrowthBytes
+}
+
 // Call calls function with this set to undefined.
 func (vm *VM) Call(function Value, arguments ...Value) (Value, error) {
 	address := vm.pushValues(arguments)

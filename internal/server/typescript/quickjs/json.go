@@ -49,7 +49,9 @@ func (vm *VM) parseStrings(text string) (Value, bool) {
 		switch {
 		case list == "" && isArray:
 			vm.elements = elements
-			return vm.NewArray(elements), true
+			array := vm.NewArray(elements)
+			vm.Recycle(elements...)
+			return array, true
 		case list == "":
 			return elements[0], true
 		case !isArray || list[0] != ',':
@@ -130,6 +132,7 @@ func (e *plainEncoder) appendArray(array Value, depth int) bool {
 	}
 	e.buffer = append(e.buffer, '[')
 	for index, element := range elements {
+		e.buffer = value.GrowLargeBuffer(e.buffer)
 		if index > 0 {
 			e.buffer = append(e.buffer, ',')
 		}

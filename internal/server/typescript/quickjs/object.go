@@ -28,12 +28,10 @@ func (vm *VM) NewShape(names []Atom) Shape {
 	return Shape{fromEngine(template).getShape()}
 }
 
-// NewObject returns a plain object with one value for each name of the shape.
+// NewObject returns a plain object with one value for each name of the shape. It takes over the caller's references to values.
 func (vm *VM) NewObject(shape Shape, values []Value) Value {
 	object, properties := vm.allocateObject(shape.address, engine.EJS_CLASS_OBJECT)
-	for index := range properties {
-		properties[index] = values[index].retain()
-	}
+	copy(properties, values)
 	return object
 }
 

@@ -45,6 +45,8 @@ func (vm *VM) Fulfill(promise, result Value) {
 	}
 	handler := fromEngine(at[engine.TJSPromiseReactionData](reactions.Fnext).Fhandler)
 	state.Fpromise_state, state.Fpromise_result = engine.EJS_PROMISE_FULFILLED, result.retain().toEngine()
+	vm.deallocate(reactions.Fnext)
+	vm.deallocate(state.Fpromise_reactions[1].Fnext)
 	clearReactions(state)
 	vm.enqueue(job{continuationIndex: int32(handler.bits), value: result})
 }
