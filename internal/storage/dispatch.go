@@ -62,7 +62,7 @@ func (n *Node) answerClusterInfoRequest(request *wire.ClusterInfoRequest, info *
 		info = &wire.ClusterInfo{FounderAddress: *cmp.Or(n.member.founderAddress.Load(), new("")), JoinAddresses: n.config.JoinAddresses, AdvertisedAddress: n.Address}
 	} else if request.GetStoreId() != 0 {
 		info = info.CloneVT()
-		info.IsWaitingCopy, info.IsCatchingUp = n.Peers.IsUnverifiedCopy() || n.Peers.RecoveringReplicaCount.Load() > 0, n.regions.IsCatchingUp()
+		info.IsWaitingCopy = n.copy.isPending.Load()
 	}
 	return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}
 }

@@ -250,7 +250,6 @@ type ClusterInfo struct {
 	AdvertisedAddress string   `protobuf:"bytes,13,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	// Only in the answer to a request with a store id: the store is a copy that is unverified, or has a replica that has not caught up.
 	IsWaitingCopy bool `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
-	IsCatchingUp  bool `protobuf:"varint,15,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // likewise: a voter of the store may lag behind a leader that does not report lagging_store_ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,13 +392,6 @@ func (x *ClusterInfo) GetAdvertisedAddress() string {
 func (x *ClusterInfo) GetIsWaitingCopy() bool {
 	if x != nil {
 		return x.IsWaitingCopy
-	}
-	return false
-}
-
-func (x *ClusterInfo) GetIsCatchingUp() bool {
-	if x != nil {
-		return x.IsCatchingUp
 	}
 	return false
 }
@@ -1696,7 +1688,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xf5\x05\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xd5\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1716,8 +1708,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
 	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +
-	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopy\x12$\n" +
-	"\x0eis_catching_up\x18\x0f \x01(\bR\fisCatchingUp\"\xc3\x01\n" +
+	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopyJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

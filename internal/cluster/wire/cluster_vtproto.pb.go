@@ -74,7 +74,6 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.FounderAddress = m.FounderAddress
 	r.AdvertisedAddress = m.AdvertisedAddress
 	r.IsWaitingCopy = m.IsWaitingCopy
-	r.IsCatchingUp = m.IsCatchingUp
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -700,16 +699,6 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.IsCatchingUp {
-		i--
-		if m.IsCatchingUp {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.IsWaitingCopy {
 		i--
@@ -2108,9 +2097,6 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.IsWaitingCopy {
 		n += 2
 	}
-	if m.IsCatchingUp {
-		n += 2
-	}
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
@@ -3169,26 +3155,6 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWaitingCopy = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCatchingUp = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)

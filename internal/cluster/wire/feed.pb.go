@@ -458,7 +458,7 @@ type Route struct {
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// No record that format version 1 stored at the region's start key has a later time.
 	MaxLegacyRequestMillis  uint64 `protobuf:"varint,3,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
-	AcceptsParticipantCount bool   `protobuf:"varint,4,opt,name=accepts_participant_count,json=acceptsParticipantCount,proto3" json:"accepts_participant_count,omitempty"` // in a Prepare
+	AcceptsParticipantCount bool   `protobuf:"varint,4,opt,name=accepts_participant_count,json=acceptsParticipantCount,proto3" json:"accepts_participant_count,omitempty"` // always true; only a process of clusterversion.Initial reads it
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }

@@ -34,8 +34,8 @@ type PeerBatch struct {
 	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
 	IsHearing         bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
 	IsShedding        bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
-	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // the sender's release can apply Replica.is_incoming and is_outgoing
-	CanSplitPrepares  bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // the sender's release can apply a split that divides prepares
+	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // always true; a batch without it is from a release before clusterversion.Initial, and is ignored
+	CanSplitPrepares  bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // always true; only a process of clusterversion.Initial reads it
 	RaftMessages      []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	SnapshotChunks    []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks      []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`

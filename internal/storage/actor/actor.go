@@ -91,7 +91,6 @@ func (a *actor) processBatch(events []event) (err error) {
 		switch e := &events[index]; {
 		case e.raftMessage != nil:
 			if r := a.getReplica(e.raftMessage.To); r != nil {
-				a.observeAppend(e.peer, e.raftMessage)
 				r.Receive(e.peer, e.raftMessage)
 			}
 		case e.message != nil:

@@ -124,14 +124,12 @@ func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk)
 		return a.transfers.incoming != nil && a.transfers.incoming.First.TransferId == chunk.TransferId
 	}
 	if !isCurrent() && chunk.Sequence == 1 {
-		a.observeSnapshot(from, chunk.Region)
 		a.startIncomingTransfer(from, chunk)
 	}
 	if ack.IsRefused = !isCurrent(); ack.IsRefused {
 		return
 	}
 	receiver := a.transfers.incoming
-	defer a.observeSnapshot(from, receiver.First.Region) // after an installation, which may be slow
 	if chunk.Sequence == 1 {
 		ack.Resumption = receiver.Resumption
 	}

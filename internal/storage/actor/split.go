@@ -61,7 +61,7 @@ func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
 		l.postIfLeading(func() {
 			if l.split == split {
 				split.firstRegionID, split.deadline = firstID, l.now+splitDrainTimeout
-				l.transactions.BeginSplit(kv.Span{Start: span.Start, End: keys[0]}, l.replica.CanSplitPrepares())
+				l.transactions.BeginSplit(kv.Span{Start: span.Start, End: keys[0]})
 				l.WakeBy(split.deadline)
 			}
 		})

@@ -53,8 +53,6 @@ type Table struct {
 	timerMutex sync.Mutex
 	timers     map[int64][]*actor // by the tick at which they are due
 	lastTick   int64
-	// catchUpEndTime is when IsCatchingUp becomes false.
-	catchUpEndTime time.Duration
 }
 
 // NewTable returns an empty Table. Load follows.
@@ -175,9 +173,6 @@ func (t *Table) ReceiveRemovalNotice(notice *wire.RemovalNotice) {
 
 // ObservePeer tells every replica of a change of a peer.
 func (t *Table) ObservePeer(change peer.Change) {
-	if change.HasRecovered {
-		t.extendCatchUp(change.Peer, maxAppendGap)
-	}
 	for _, a := range t.listActors() {
 		a.Post(func() { a.observePeer(change) }, true)
 	}

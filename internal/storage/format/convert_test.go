@@ -58,7 +58,7 @@ func requireSameBytes(t *testing.T, expected, actual proto.Message) {
 func TestConversionsKeepEveryField(t *testing.T) {
 	info := newFilled(&wire.ClusterInfo{})
 	info.FounderAddress, info.JoinAddresses, info.AdvertisedAddress = "", nil, "" // of an empty store, which stores no description
-	info.IsWaitingCopy, info.IsCatchingUp = false, false                          // of one answer
+	info.IsWaitingCopy = false                                                    // of one answer
 	requireSameBytes(t, info, NewClusterInfo(info))
 	requireSameBytes(t, info, NewClusterInfo(info).ToWire())
 	require.Nil(t, (&ClusterInfo{}).ToWire().SystemRegion)

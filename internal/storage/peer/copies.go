@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// copyWarningTicks is the period of the warning of a copy that waits for longer than verificationTicks.
-	copyWarningTicks = int(30 * time.Second / TickInterval)
+	// warningTicks is the period at which a warning is repeated.
+	warningTicks = int(30 * time.Second / TickInterval)
 	// outdatedTicks is how long an outdated copy still sends headers, to verify the other copies, once it has heard
 	// an original or a verified copy. Until then, a store that needs its verification may have yet to start.
 	outdatedTicks = int(2 * time.Second / TickInterval)
@@ -119,7 +119,7 @@ func (t *Table) contactMissingWitnesses() {
 			}
 		}
 	}
-	if len(addresses) > 0 && t.tickCount%copyWarningTicks == verificationTicks {
+	if len(addresses) > 0 && t.tickCount%warningTicks == verificationTicks {
 		t.config.Logger.Warn("the store may be an outdated copy, since its files or its address are new, or it had no inventory; it counts toward no majority until the other stores have checked it", "missing_nodes", addresses,
 			"remedy", CopyRemedy)
 	}

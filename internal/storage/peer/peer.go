@@ -34,10 +34,8 @@ type Peer struct {
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
 
-	hasJointConsensus atomic.Bool
-	canSplitPrepares  atomic.Bool
-	hasVerifiedDisk   atomic.Bool
-	isOutdated        atomic.Bool // its last known boot has sent wire.PeerBatch.IsOutdated
+	hasVerifiedDisk atomic.Bool
+	isOutdated      atomic.Bool // its last known boot has sent wire.PeerBatch.IsOutdated
 
 	// Table.mutex guards the fields below.
 	heard *heardPosition
@@ -78,12 +76,6 @@ func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
 // HasVerifiedDisk reports whether, during this boot, the peer reported a position that the local disk includes.
 // Until then the store tells it nothing that it could count as a vote or an acknowledgement.
 func (p *Peer) HasVerifiedDisk() bool { return p.hasVerifiedDisk.Load() }
-
-// HasJointConsensus reports whether the peer, when last heard, ran a release that can apply a joint configuration.
-func (p *Peer) HasJointConsensus() bool { return p.hasJointConsensus.Load() }
-
-// CanSplitPrepares reports whether the peer, when last heard, ran a release that can apply a split that divides prepares.
-func (p *Peer) CanSplitPrepares() bool { return p.canSplitPrepares.Load() }
 
 // EstimateWallClock returns the peer's time of day at now, in microseconds, or 0 if it is not live.
 func (p *Peer) EstimateWallClock(now time.Duration) uint64 {
@@ -137,8 +129,6 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 	}
 	identity.recordHeard(p.heard, batch.Boot)
 	p.isShedding.Store(batch.IsShedding)
-	p.hasJointConsensus.Store(batch.HasJointConsensus)
-	p.canSplitPrepares.Store(batch.CanSplitPrepares)
 	h.isValid = true
 	return h
 }

@@ -263,8 +263,16 @@ func TestBatchForAnotherStoreIsIgnored(t *testing.T) {
 
 func TestBatchFromTheStoreItselfIsIgnored(t *testing.T) {
 	s := boot(t, image{})
-	s.receive([]*wire.PeerBatch{{FromStoreId: s.GetStoreID(), ToStoreId: s.GetStoreID()}})
+	s.receive([]*wire.PeerBatch{{FromStoreId: s.GetStoreID(), ToStoreId: s.GetStoreID(), HasJointConsensus: true}})
 	require.Empty(t, s.takeSent())
+}
+
+func TestBatchFromAReleaseBeforeClusterVersionsIsIgnored(t *testing.T) {
+	for _, isSupported := range []bool{false, true} {
+		s := boot(t, image{})
+		s.receive([]*wire.PeerBatch{{FromStoreId: 7, ToStoreId: s.GetStoreID(), HasJointConsensus: isSupported}})
+		require.Equal(t, isSupported, len(s.takeSent()) > 0)
+	}
 }
 
 func TestLargeMessagesLeaveInOrderAndInSeparateBatches(t *testing.T) {

@@ -57,13 +57,14 @@ type Table struct {
 	// isClusterCopy means that the store and all that verified it started on copies.
 	isClusterCopy atomic.Bool
 
-	mutex     sync.Mutex
-	info      *wire.ClusterInfo
-	byStoreID map[uint64]*Peer
-	all       []*Peer
-	pending   []*Peer // that have an outbox
-	tickCount int
-	detector  lagDetector
+	mutex              sync.Mutex
+	info               *wire.ClusterInfo
+	byStoreID          map[uint64]*Peer
+	all                []*Peer
+	pending            []*Peer // that have an outbox
+	tickCount          int
+	detector           lagDetector
+	releaseWarningTick int // from which a node of a release before clusterversion.Initial is logged again
 	// outdatedError is the ErrDiskBehind that CheckCopy returns from failureTick on.
 	outdatedError error
 	failureTick   int
@@ -163,6 +164,13 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !batch.HasJointConsensus {
+		if t.tickCount >= t.releaseWarningTick {
+			t.releaseWarningTick = t.tickCount + warningTicks
+			t.config.Logger.Warn("ignoring a storage node whose release is too old to run beside this one; upgrade it", "address", from)
+		}
+		return nil, false, nil
+	}
 	// Such a batch is meant for the store that had this address before. It still shows where its sender is.
 	if batch.GetToStoreId() != t.GetStoreID() {
 		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil && p.silentTicks >= downTicks {

@@ -38,11 +38,7 @@ func (r *Replica) isJoint() bool {
 // findReplacement returns a learner and a voter of its zone that is no target, or nil twice. The voter is the local one only if
 // there is no other pair.
 func (r *Replica) findReplacement(isTarget func(*member) bool) (incoming, outgoing *member) {
-	// A member that is down and leaves receives no more entries, so its release does not matter.
-	isIncapable := func(m member) bool {
-		return m.peer != nil && !m.peer.HasJointConsensus() && (m.isLive() || isTarget(&m))
-	}
-	if len(r.operation.VoterStoreIds) == 1 || r.findMemberFunc(isIncapable) != nil {
+	if len(r.operation.VoterStoreIds) == 1 {
 		return nil, nil
 	}
 	for index := range r.members {

@@ -224,8 +224,3 @@ func (r *Replica) settleRemoval() {
 		r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
 	}
 }
-
-// CanSplitPrepares reports whether every member is known to run a release that can apply a split that divides prepares.
-func (r *Replica) CanSplitPrepares() bool {
-	return r.findMemberFunc(func(m member) bool { return m.peer != nil && !m.peer.CanSplitPrepares() }) == nil
-}

@@ -125,7 +125,8 @@ func TestOnlyTheClocksOfAQuorumMoveTimestamps(t *testing.T) {
 		peers, voters := peer.NewTable(peer.Config{Host: l.Host, Identity: identity, Logger: slog.New(slog.DiscardHandler), OnChange: func(peer.Change) {}}, nil), []*peer.Peer{nil}
 		for index, offset := range test.peerOffsets {
 			voter, _, err := peers.Receive("", &wire.PeerBatch{
-				FromStoreId: uint64(index + 1), ToStoreId: identity.GetStoreID(), Boot: &wire.Boot{Number: 1, Id: 1, SyncCount: 1},
+				HasJointConsensus: true,
+				FromStoreId:       uint64(index + 1), ToStoreId: identity.GetStoreID(), Boot: &wire.Boot{Number: 1, Id: 1, SyncCount: 1},
 				RecipientBootId: identity.GetBootID(), IsHearing: offset != down, WallClockMicros: uint64(int64(now) + offset),
 			})
 			require.NoError(t, err)

@@ -92,8 +92,6 @@ type Manager struct {
 	// stayingSpan is set while a split keeps new transactions from the other keys.
 	stayingSpan  *kv.Span
 	splitWaiters []func()
-	// canSplitPrepares lets that split divide the prepares in doubt.
-	canSplitPrepares bool
 	// meanResolveDelay is how long prepares have recently waited for their coordinators.
 	meanResolveDelay time.Duration
 }
@@ -292,14 +290,14 @@ func (m *Manager) findOldest(minSnapshot kv.Timestamp) (id kv.TransactionID, low
 }
 
 // BeginSplit makes new transactions wait that have keys outside stayingSpan, until EndSplit.
-func (m *Manager) BeginSplit(stayingSpan kv.Span, canSplitPrepares bool) {
-	m.stayingSpan, m.canSplitPrepares = &stayingSpan, canSplitPrepares
+func (m *Manager) BeginSplit(stayingSpan kv.Span) {
+	m.stayingSpan = &stayingSpan
 }
 
 // IsReadyForSplit reports whether no transaction has had a lock outside the span of BeginSplit, except those that the split divides.
 // The locks of these keep their keys here until the outcome, which is harmless: no request for a key that has left is accepted.
 func (m *Manager) IsReadyForSplit() bool {
-	return !slices.ContainsFunc(m.transactions, func(t *transaction) bool { return m.blocksSplit(t) && (!m.canSplitPrepares || !m.isLongInDoubt(t)) })
+	return !slices.ContainsFunc(m.transactions, func(t *transaction) bool { return m.blocksSplit(t) && !m.isLongInDoubt(t) })
 }
 
 // HasLeavingLocks reports whether some transaction has had a lock outside the span of BeginSplit.
@@ -315,12 +313,11 @@ func (m *Manager) blocksSplit(t *transaction) bool {
 	})
 }
 
-// IsSplitStalled reports whether the split waits for a transaction that is in doubt, or that awaits a lock, whose holder may
-// await the split.
+// IsSplitStalled reports whether the split waits for a transaction that awaits a lock, whose holder may await the split.
 func (m *Manager) IsSplitStalled() bool {
 	return slices.ContainsFunc(m.transactions, func(t *transaction) bool {
 		isQueued := slices.ContainsFunc(t.parts, func(part *lock) bool { return part != nil && part.serial != 0 && !part.isHeld })
-		return (m.isLongInDoubt(t) && !m.canSplitPrepares || isQueued) && m.blocksSplit(t)
+		return isQueued && m.blocksSplit(t)
 	})
 }
 

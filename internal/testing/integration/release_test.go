@@ -75,7 +75,7 @@ func (f *releaseFixture) openDataDirectory() {
 func (f *releaseFixture) restoreBackup(directory string, timestamp uint64) {
 	options := localcluster.Options{DataDirectory: f.t.TempDir()}
 	empty := startClusterInDirectory(f.t, options)
-	_, err := runCommand(f.t, "restore", directory, "--join", strings.Join(empty.GetStorageAddresses(), ","))
+	_, err := runCommand(f.t, "restore", directory, "--allow-repeated-requests", "--join", strings.Join(empty.GetStorageAddresses(), ","))
 	require.NoError(f.t, err)
 	empty.Stop()
 	options.ServerCount = 2
