@@ -253,7 +253,7 @@ func (s *Server) measureDelays() gateway.Delays {
 	delays := s.scheduler.GetDelays()
 	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
 	return gateway.Delays{
-		Local: delays.Feed, Pool: s.pool.GetDelay(), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
+		Local: delays.Feed, Pool: s.pool.GetDelay(), Shared: max(delays.Frontier, s.pool.GetAdmission().Delay), Resume: delays.Resume,
 		IsInMinority: isRemote && store.IsInMinority(),
 	}
 }
@@ -290,8 +290,8 @@ func registerAdmissionGauges(registerer prometheus.Registerer, pool *batch.Pool)
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "readset_admission_window", Help: "Mutations and first runs that may be in progress. It falls while they take over 100 ms.",
-	}, func() float64 { return float64(pool.GetAdmission(nil).WindowSize) })
+	}, func() float64 { return float64(pool.GetAdmission().WindowSize) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "readset_admission_delay_seconds", Help: "How long the first mutation or new subscription that is due has waited to start.",
-	}, func() float64 { return pool.GetAdmission(nil).Delay.Seconds() })
+	}, func() float64 { return pool.GetAdmission().Delay.Seconds() })
 }

@@ -19,3 +19,5 @@ With results of 10 kB and costly runs, it was 8.2 s and 101 refusals before, and
 **Test.** `TestAnonymousClientDoesNotQueueBehindALargeOneAtItsAddress`.
 
 **Open.** Large connections of one address still share a queue: `TestKnownIssueAnonymousClientsOfOneAddressShareARunQueue`. So do small ones, and without a token nothing tells one client with many connections from many clients.
+
+**Later.** The [fair queue](../fair-queue.md) replaced the second queue. Connections take turns within the turn of their address, and mutations expire from a separate list.

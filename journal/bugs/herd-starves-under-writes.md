@@ -30,3 +30,5 @@ and 1.5 s after, with a bystander p99 of 211 and 177 ms. That of `single` took 1
 
 **Open.** With callers that each have 200 ms of re-runs for one write, the third load still has a delay of 3.1 s in virtual time, and had 4.8 s: `TestKnownIssueHerdOfCostlyCallersIsLateBesideOtherHotRows`.
 The cause is inferred: such re-runs wait in several levels in turn, and each level is late only by its own queue.
+
+**Later.** The [fair queue](../fair-queue.md) has no levels, and that test passes as `TestHerdOfCostlyCallersIsInTimeBesideOtherHotRows`.

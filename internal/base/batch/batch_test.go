@@ -126,7 +126,7 @@ func TestCloseAwaitsRunningJobsAndDropsTheOthers(t *testing.T) {
 
 func TestCloseResumesBlockedJobs(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		jobs := (&workload{pool: pool, flow: &Flow{}, blockTime: time.Millisecond, computeTime: time.Second}).addJobs(10)
+		jobs := (&workload{pool: pool, route: Route{Class: Update, Caller: &Flow{}}, blockTime: time.Millisecond, computeTime: time.Second}).addJobs(10)
 		sleepFor(100 * time.Millisecond)
 		require.Less(t, jobs.getStatistics().computingCount, 10)
 		pool.Close()

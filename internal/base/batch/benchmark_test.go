@@ -20,7 +20,7 @@ func BenchmarkResumeAfterAnOutage(b *testing.B) {
 		ended.Add(jobCount)
 		outage := make(chan struct{})
 		for range jobCount {
-			pool.AddTo(&Flow{}, JobFunc(func(w *Worker) {
+			pool.AddTo(Route{Class: Update}, JobFunc(func(w *Worker) {
 				w.RunBlocking(func() {
 					blocked.Done()
 					<-outage

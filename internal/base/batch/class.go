@@ -1,79 +1,48 @@
 package batch
 
-import (
-	"sync/atomic"
-	"time"
+// Class is a kind of work. The classes that have jobs take turns.
+type Class uint8
 
-	"github.com/readset/readset/internal/base/fifo"
+// The classes, by falling urgency.
+const (
+	// prompt is the jobs of Pool.Add, such as the reads and writes of sockets.
+	prompt Class = iota
+	// Continuation is work that continues admitted work, such as a job that has blocked or the retry of a mutation.
+	Continuation
+	// Update is the re-runs for a commit that changes few results.
+	Update
+	// A herd is the re-runs or deliveries for a commit that needs at least MinHerdSize of them. A herd waits only behind
+	// herds of a similar size.
+	smallHerd
+	mediumHerd
+	largeHerd
+	// Mutation, FirstRun and Resume are new work, which is subject to admission. A Mutation also expires; see Worker.IsOverdue.
+	Mutation
+	FirstRun
+	Resume
+	// Background is work on which the deadline of no commit depends.
+	Background
+	classCount
 )
 
-// Class is the jobs of any flows that run the same code. It keeps code that is slow for everybody from taking all processors.
-// The zero value is ready for use with one Pool.
-type Class struct {
-	// While a job overruns, those that start are expected to be long too. longCount includes them.
-	longCount, overrunCount atomic.Int64
-	waiters                 fifo.Queue[classWaiter] // guarded by Pool.mutex
+const (
+	// MinHerdSize is the size of the smallest herd.
+	MinHerdSize = 256
+	// herdSizeFactor relates the smallest herds of two successive classes.
+	herdSizeFactor = 8
+)
+
+// ChooseUpdateClass returns the class of the updateCount re-runs or deliveries that one commit needs.
+func ChooseUpdateClass(updateCount int) Class {
+	class := Update
+	for size := MinHerdSize; updateCount >= size && class < largeHerd; size *= herdSizeFactor {
+		class++
+	}
+	return class
 }
 
-type classWaiter struct {
-	flow    *Flow
-	job     queuedJob
-	dueTime time.Duration
-	time    time.Duration // when it began to wait here
-}
+// IsHerd reports whether c is a class of herds.
+func (c Class) IsHerd() bool { return smallHerd <= c && c <= largeHerd }
 
-// maxClassWaitTime is when all waiters return to their flows, where new work that is overdue gets refused.
-const maxClassWaitTime = MaxWaitTime / 4
-
-// Enter adds the job to class, once. If it reports false, the job must return: the class has too many long jobs, and this
-// one will run again when one of them ends.
-func (w *Worker) Enter(class *Class) bool {
-	if class.overrunCount.Load() == 0 {
-		w.class.Store(class)
-		return true
-	}
-	p := w.pool
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isFull(class) {
-		class.waiters.Push(classWaiter{w.flow, w.job, w.dueTime, p.host.Now()})
-		return false
-	}
-	w.class.Store(class)
-	w.setState(runningLong, p.host.Now())
-	p.armCheck()
-	return true
-}
-
-// GetClassDelay returns how long ago the first job that waits for class became due.
-func (p *Pool) GetClassDelay(class *Class) time.Duration {
-	if class.overrunCount.Load() == 0 {
-		return 0
-	}
-	now := p.host.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if class.waiters.GetLength() == 0 {
-		return 0
-	}
-	return max(0, now-class.waiters.GetFirst().dueTime)
-}
-
-// isFull allows one job beyond the spare processors, for a flow that has not used its share.
-func (p *Pool) isFull(class *Class) bool { return int(class.longCount.Load()) > p.getSpareCount() }
-
-// endLongJob returns one waiter to its flow, or all if no job overruns any more.
-func (w *Worker) endLongJob(now time.Duration) {
-	p, class := w.pool, w.longClass
-	if class.longCount.Add(-1); w.isOverrun {
-		class.overrunCount.Add(-1)
-	}
-	w.longClass, w.isOverrun = nil, false
-	returnsAll := class.overrunCount.Load() == 0 || class.waiters.GetLength() > 0 && now-class.waiters.GetFirst().time >= maxClassWaitTime
-	for isFirst := true; class.waiters.GetLength() > 0 && (isFirst || returnsAll); isFirst = false {
-		waiter := class.waiters.Pop()
-		waiter.flow.jobs.Push(waiter.job)
-		waiter.flow.requeueTime = now
-		p.updateFlow(waiter.flow)
-	}
-}
+// IsNewWork reports whether c is subject to admission.
+func (c Class) IsNewWork() bool { return Mutation <= c && c <= Resume }

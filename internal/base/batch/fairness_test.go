@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,8 +18,7 @@ func sleepFor(duration time.Duration) {
 // workload adds jobs of one kind, and measures them. Set its first fields before addJobs.
 type workload struct {
 	pool                   *Pool
-	flow                   *Flow // nil gives each job its own
-	class                  *Class
+	route                  Route
 	blockTime, computeTime time.Duration // in this order
 
 	mutex sync.Mutex
@@ -33,11 +33,7 @@ type workloadStatistics struct {
 
 func (l *workload) addJobs(count int) *workload {
 	for range count {
-		if l.flow != nil {
-			l.pool.AddTo(l.flow, l)
-		} else {
-			l.pool.AddTo(&Flow{}, l)
-		}
+		l.pool.AddTo(l.route, l)
 	}
 	return l
 }
@@ -55,14 +51,11 @@ func (l *workload) getStatistics() (statistics workloadStatistics) {
 
 // RunJob refuses itself if it is overdue, as a mutation does.
 func (l *workload) RunJob(w *Worker) {
-	if l.update(func() { l.maxWaitTime = max(l.maxWaitTime, w.GetWaitTime()) }); w.flow.IsNewWork && w.GetWaitTime() >= MaxWaitTime {
+	if l.update(func() { l.maxWaitTime = max(l.maxWaitTime, w.GetWaitTime()) }); w.IsOverdue() {
 		l.update(func() { l.overdueCount++ })
 		return
 	}
-	if l.class != nil && !w.Enter(l.class) {
-		return
-	}
-	if w.flow.IsNewWork {
+	if l.route.Class.IsNewWork() {
 		defer w.AcquirePermit().Release(true)
 	}
 	if l.blockTime > 0 {
@@ -76,105 +69,93 @@ func (l *workload) RunJob(w *Worker) {
 }
 
 // measureBystander returns the longest wait of a light caller's jobs during duration.
-func measureBystander(t *testing.T, pool *Pool, isNewWork bool, duration time.Duration) time.Duration {
+func measureBystander(t *testing.T, pool *Pool, class Class, duration time.Duration) time.Duration {
 	const interval = 37 * time.Millisecond
-	bystander := &workload{pool: pool, flow: &Flow{IsNewWork: isNewWork}}
+	bystander := &workload{pool: pool, route: Route{Class: class, Caller: &Flow{}}}
 	for range duration / interval {
 		sleepFor(interval)
 		bystander.addJobs(1)
 	}
 	sleepFor(interval)
-	require.Zero(t, pool.GetLength(bystander.flow))
+	require.Zero(t, pool.GetLength(bystander.route.Caller))
 	return bystander.getStatistics().maxWaitTime
 }
 
-func TestHeavyFlowGetsHalfOfTheProcessorsAndDelaysNoBystander(t *testing.T) {
+func TestHeavyCallerGetsHalfOfTheProcessorsAndDelaysNoBystander(t *testing.T) {
 	for _, computeTime := range []time.Duration{time.Millisecond, 60 * time.Millisecond, 400 * time.Millisecond} {
 		for _, blockTime := range []time.Duration{0, time.Millisecond} {
 			runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
-				heavy := (&workload{pool: pool, flow: &Flow{}, blockTime: blockTime, computeTime: computeTime}).addJobs(10_000)
-				require.LessOrEqual(t, measureBystander(t, pool, true, 2*time.Second), LongJobTime, "computeTime %v, blockTime %v", computeTime, blockTime)
+				heavy := (&workload{pool: pool, route: Route{Update, &Flow{}, &Flow{}}, blockTime: blockTime, computeTime: computeTime}).addJobs(10_000)
+				require.LessOrEqual(t, measureBystander(t, pool, Mutation, 2*time.Second), LongJobTime, "computeTime %v, blockTime %v", computeTime, blockTime)
 				statistics := heavy.getStatistics()
-				require.InDelta(t, 4, statistics.peakConcurrency, 1)
+				require.InDelta(t, 4, statistics.peakConcurrency, 1, "computeTime %v, blockTime %v", computeTime, blockTime)
 				require.Greater(t, time.Duration(statistics.endedCount)*computeTime, 6*time.Second)
 			})
 		}
 	}
 }
 
-func TestFlowWithoutASpareProcessorGetsItsShare(t *testing.T) {
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		(&workload{pool: pool, computeTime: time.Minute}).addJobs(1)
-		sleepFor(time.Second)
-		heavy := (&workload{pool: pool, flow: &Flow{}, computeTime: time.Millisecond}).addJobs(10_000)
-		sleepFor(4 * time.Second)
-		require.InEpsilon(t, 4000/shareDivisor, heavy.getStatistics().endedCount, 0.02)
-	})
-}
-
-func TestFlowsShareSpareProcessorsByTime(t *testing.T) {
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		cheap := (&workload{pool: pool, flow: &Flow{}, computeTime: 200 * time.Microsecond}).addJobs(10_000)
-		costly := (&workload{pool: pool, flow: &Flow{}, computeTime: 2 * time.Millisecond}).addJobs(10_000)
-		sleepFor(time.Second)
-		require.InEpsilon(t, 10*costly.getStatistics().endedCount, cheap.getStatistics().endedCount, 0.1)
-	})
-}
-
-func TestLateFlowKeepsHalfOfTheProcessorsBesideJobsThatAreDue(t *testing.T) {
-	for processorCount, expectedCount := range map[int]int{1: 1000 / shareDivisor, 4: 2000} {
-		runPool(t, processorCount, func() {}, func(t *testing.T, pool *Pool) {
-			late := (&workload{pool: pool, flow: &Flow{MaxDelay: time.Second}, computeTime: time.Millisecond}).addJobs(5000)
-			due := &workload{pool: pool, computeTime: time.Millisecond}
-			for range 1000 {
-				due.addJobs(processorCount)
-				sleepFor(time.Millisecond)
-			}
-			require.InEpsilon(t, expectedCount, late.getStatistics().endedCount, 0.25)
-			require.InEpsilon(t, 1000*processorCount-expectedCount, due.getStatistics().endedCount, 0.25)
+func TestEachLevelSharesTheProcessorsByTime(t *testing.T) {
+	address := &Flow{}
+	for level, routes := range map[string][2]Route{
+		"classes":     {{Class: largeHerd}, {Class: Background}},
+		"causes":      {{Class: Update, Cause: &Flow{}}, {Class: Update, Cause: &Flow{}}},
+		"callers":     {{Class: smallHerd, Caller: &Flow{}}, {Class: smallHerd, Caller: &Flow{}}},
+		"connections": {{Class: smallHerd, Caller: &Flow{Parent: address}}, {Class: smallHerd, Caller: &Flow{Parent: address}}},
+	} {
+		runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+			cheap := (&workload{pool: pool, route: routes[0], computeTime: 200 * time.Microsecond}).addJobs(10_000)
+			costly := (&workload{pool: pool, route: routes[1], computeTime: 2 * time.Millisecond}).addJobs(10_000)
+			sleepFor(time.Second)
+			require.InEpsilon(t, 5000, cheap.getStatistics().endedCount, 0.05, level)
+			require.InEpsilon(t, 500, costly.getStatistics().endedCount, 0.05, level)
 		})
 	}
 }
 
-func TestLateFlowBehindAnotherLeavesNoProcessorIdle(t *testing.T) {
-	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
-		other := &workload{pool: pool, computeTime: time.Millisecond}
-		late := (&workload{pool: pool, flow: &Flow{MaxDelay: time.Second}, computeTime: time.Millisecond}).addJobs(10_000)
-		for range 10 {
-			other.flow = &Flow{} // without debt, and so the first of the heap
-			other.addJobs(400)
-			sleepFor(100 * time.Millisecond)
+func TestConnectionsOfOneAddressShareItsTurn(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		address := &Flow{}
+		for range 100 {
+			(&workload{pool: pool, route: Route{Class: smallHerd, Caller: &Flow{Parent: address}}, computeTime: time.Millisecond}).addJobs(100)
 		}
-		require.Greater(t, late.getStatistics().endedCount, 3700)
-		require.Greater(t, late.getStatistics().endedCount+other.getStatistics().endedCount, 7700)
+		other := (&workload{pool: pool, route: Route{Class: smallHerd, Caller: &Flow{}}, computeTime: time.Millisecond}).addJobs(10_000)
+		sleepFor(time.Second)
+		require.InEpsilon(t, 1000, other.getStatistics().endedCount, 0.05)
 	})
 }
 
-func TestDebtIsBoundedAndExcludesBlockedTime(t *testing.T) {
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		caller := (&workload{pool: pool, flow: &Flow{}, blockTime: time.Second, computeTime: 100 * time.Millisecond}).addJobs(1)
-		sleepFor(1100 * time.Millisecond)
-		require.Zero(t, pool.GetDebt(&Flow{}))
-		require.LessOrEqual(t, pool.GetDebt(caller.flow), (shareDivisor-1)*caller.computeTime)
-		caller = (&workload{pool: pool, flow: &Flow{}, computeTime: time.Minute}).addJobs(1)
-		sleepFor(time.Minute)
-		require.Equal(t, maxDebt-burstTime, pool.GetDebt(caller.flow))
-	})
-}
-
-func TestNewWorkWaitsForDueJobsButNotPastMaxWaitTime(t *testing.T) {
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		ongoing := (&workload{pool: pool, computeTime: time.Millisecond}).addJobs(10)
-		mutations := (&workload{pool: pool, flow: &Flow{IsNewWork: true}}).addJobs(5)
-		for range 3000 {
+func TestHerdKeepsItsShareBesideEndlessUpdates(t *testing.T) {
+	runPool(t, 3, func() {}, func(t *testing.T, pool *Pool) {
+		herd := (&workload{pool: pool, route: Route{Class: largeHerd}, computeTime: time.Millisecond}).addJobs(5000)
+		updates := &workload{pool: pool, route: Route{Class: Update}, computeTime: time.Millisecond}
+		for range 1000 {
+			updates.addJobs(3)
 			sleepFor(time.Millisecond)
-			if ongoing.addJobs(2); mutations.getStatistics().overdueCount == 0 {
-				require.Equal(t, pool.host.Now(), pool.GetAdmission(nil).Delay)
-			}
 		}
-		require.Positive(t, pool.GetDelay())
+		require.InEpsilon(t, 1000, herd.getStatistics().endedCount, 0.05)
+		require.InEpsilon(t, 2000, updates.getStatistics().endedCount, 0.05)
+	})
+}
+
+func TestHerdsAreClassifiedBySize(t *testing.T) {
+	for size, expected := range map[int]Class{0: Update, 255: Update, 256: smallHerd, 2047: smallHerd, 2048: mediumHerd, 16_384: largeHerd, math.MaxInt: largeHerd} {
+		require.Equal(t, expected, ChooseUpdateClass(size), "size %d", size)
+	}
+}
+
+func TestMutationsWaitForLateUpdatesButNotPastMaxWaitTime(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		(&workload{pool: pool, route: Route{Class: Update}, computeTime: time.Millisecond}).addJobs(6000)
+		sleepFor(2 * maxUpdateDelay)
+		mutations := (&workload{pool: pool, route: Route{Class: Mutation, Caller: &Flow{}}}).addJobs(5)
+		sleepFor(time.Second)
+		require.Equal(t, time.Second, pool.GetAdmission().Delay)
+		require.Equal(t, time.Second, pool.GetRouteDelay(mutations.route))
+		require.Equal(t, pool.host.Now(), pool.GetDelay())
+		sleepFor(MaxWaitTime)
 		require.Equal(t, 5, mutations.getStatistics().overdueCount)
-		require.Less(t, mutations.getStatistics().maxWaitTime, MaxWaitTime+4*LongJobTime)
+		require.Less(t, mutations.getStatistics().maxWaitTime, MaxWaitTime+LongJobTime)
 	})
 }
 
@@ -193,13 +174,13 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 			latency = doneTime - now
 			permit := w.AcquirePermit()
 			time.AfterFunc(latency, func() { permit.Release(true) })
-			pool.AddTo(&Flow{IsNewWork: true}, job)
+			pool.AddTo(Route{Class: Mutation}, job)
 		}
-		pool.AddTo(&Flow{IsNewWork: true}, job)
+		pool.AddTo(Route{Class: Mutation}, job)
 		sleepFor(time.Second)
 		for range 100 {
 			sleepFor(11 * time.Millisecond)
-			require.InDelta(t, 1125, pool.GetAdmission(nil).WindowSize, 130)
+			require.InDelta(t, 1125, pool.GetAdmission().WindowSize, 130)
 			mutex.Lock()
 			require.InDelta(t, 0.1125, latency.Seconds(), 0.015)
 			mutex.Unlock()
@@ -218,7 +199,7 @@ func TestPermitsExpireAndALateReleaseFreesNothing(t *testing.T) {
 			return permits
 		}
 		for range 3 * minWindowSize {
-			pool.AddTo(&Flow{IsNewWork: true}, JobFunc(func(w *Worker) {
+			pool.AddTo(Route{Class: Mutation}, JobFunc(func(w *Worker) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				permits = append(permits, w.AcquirePermit())
@@ -238,27 +219,28 @@ func TestPermitsExpireAndALateReleaseFreesNothing(t *testing.T) {
 	})
 }
 
-func TestSlowClassOfManyFlowsLeavesProcessorsToOthers(t *testing.T) {
+func TestSlowCauseOfManyCallersLeavesProcessorsToOthers(t *testing.T) {
 	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
-		slow := &workload{pool: pool, class: &Class{}, computeTime: 100 * time.Millisecond}
+		slow := &workload{pool: pool, route: Route{Class: Update, Cause: &Flow{}}, computeTime: 100 * time.Millisecond}
 		for range 200 {
 			slow.addJobs(1)
 			sleepFor(7 * time.Millisecond)
 		}
-		require.LessOrEqual(t, measureBystander(t, pool, false, time.Second), LongJobTime)
+		require.LessOrEqual(t, measureBystander(t, pool, Mutation, time.Second), LongJobTime)
 		require.Equal(t, 5, slow.getStatistics().peakConcurrency)
 		sleepFor(2 * time.Second)
 		require.Equal(t, 200, slow.getStatistics().endedCount)
 	})
 }
 
-// The load needs 7 processors, which is more than a slow class gets.
-func TestFastClassRecoversFromOneLongJob(t *testing.T) {
+// The load needs 7 processors, which is more than a slow cause gets.
+func TestFastCauseRecoversFromOneLongJob(t *testing.T) {
 	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
-		fast := &workload{pool: pool, class: &Class{}, computeTime: 700 * time.Microsecond}
+		fast := &workload{pool: pool, route: Route{Class: Update, Cause: &Flow{}}, computeTime: 700 * time.Microsecond}
 		for index := range 10_000 {
-			if fast.addJobs(1); index == 1000 {
-				(&workload{pool: pool, class: fast.class, computeTime: 4 * LongJobTime}).addJobs(1)
+			fast.addJobs(1)
+			if index == 1000 {
+				(&workload{pool: pool, route: fast.route, computeTime: 4 * LongJobTime}).addJobs(1)
 			}
 			sleepFor(100 * time.Microsecond)
 		}
@@ -266,61 +248,119 @@ func TestFastClassRecoversFromOneLongJob(t *testing.T) {
 	})
 }
 
-func TestNewWorkOfAFullClassIsRefusedInTime(t *testing.T) {
+func TestMutationsOfASlowCauseAreRefusedInTime(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		slow := &workload{pool: pool, class: &Class{}, computeTime: 310 * time.Millisecond}
+		slow := &workload{pool: pool, route: Route{Class: Mutation, Cause: &Flow{}}, computeTime: 310 * time.Millisecond}
 		for range 500 {
-			pool.AddTo(&Flow{IsNewWork: true}, slow)
+			slow.addJobs(1)
 			sleepFor(20 * time.Millisecond)
 		}
 		sleepFor(time.Minute)
 		statistics := slow.getStatistics()
 		require.Equal(t, 500, statistics.endedCount+statistics.overdueCount)
-		require.Less(t, statistics.maxWaitTime, MaxWaitTime+time.Second)
+		require.LessOrEqual(t, statistics.maxWaitTime, MaxWaitTime+2*LongJobTime)
 	})
 }
 
 // The reads of sockets and the re-runs of other commits must find a worker, however slow storage is.
 func TestBlockedJobsDelayNoBystander(t *testing.T) {
-	for name, flow := range map[string]*Flow{"re-runs of a herd": {}, "mutations of one caller": {IsNewWork: true}} {
+	for name, route := range map[string]Route{"re-runs of a herd": {Class: largeHerd}, "mutations of one caller": {Class: Mutation, Caller: &Flow{}}} {
 		t.Run(name, func(t *testing.T) {
 			runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-				blocked := &workload{pool: pool, flow: flow, blockTime: 10 * time.Second}
+				blocked := &workload{pool: pool, route: route, blockTime: 10 * time.Second}
 				for range 8 {
 					blocked.addJobs(500)
-					require.Zero(t, measureBystander(t, pool, false, time.Second))
+					require.Zero(t, measureBystander(t, pool, Update, time.Second))
 				}
 			})
 		})
 	}
 }
 
+func TestHerdHasABoundedNumberOfBlockedJobs(t *testing.T) {
+	for _, cause := range []*Flow{nil, {}} {
+		runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+			herd := (&workload{pool: pool, route: Route{Class: largeHerd, Cause: cause}, blockTime: time.Second}).addJobs(3 * maxBlockedCount)
+			sleepFor(1500 * time.Millisecond)
+			require.Equal(t, maxBlockedCount, herd.getStatistics().endedCount)
+			sleepFor(2 * time.Second)
+			require.Equal(t, 3*maxBlockedCount, herd.getStatistics().endedCount)
+		})
+	}
+}
+
 // The blocked jobs stand for retries that read a region which is down, and the permits for first attempts that do.
-func TestAdmittedJobWaitsNeitherForTheWindowNorForBlockedJobs(t *testing.T) {
+func TestContinuationWaitsNeitherForTheWindowNorForBlockedJobs(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		caller := &Flow{IsNewWork: true}
-		blocked, prompt := &workload{pool: pool, blockTime: 10 * time.Second}, &workload{pool: pool}
-		for range minWindowSize {
-			pool.AddTo(&Flow{IsNewWork: true}, blocked)
-		}
+		caller := &Flow{}
+		(&workload{pool: pool, route: Route{Class: Mutation}, blockTime: 10 * time.Second}).addJobs(minWindowSize)
 		sleepFor(0)
-		pool.AddTo(caller, prompt)
-		for range 2 * maxBlockedCount {
-			pool.AddAdmitted(caller, blocked)
-		}
-		pool.AddAdmitted(caller, prompt)
+		(&workload{pool: pool, route: Route{Class: Mutation, Caller: caller}}).addJobs(1)
+		retries := Route{Class: Continuation, Caller: caller}
+		(&workload{pool: pool, route: retries, blockTime: 10 * time.Second}).addJobs(2 * maxBlockedCount)
+		last := (&workload{pool: pool, route: retries}).addJobs(1)
 		sleepFor(0)
-		require.Positive(t, pool.GetLength(caller))
-		require.Equal(t, 1, prompt.getStatistics().endedCount)
+		require.Equal(t, 1, pool.GetLength(caller))
+		require.Equal(t, 1, last.getStatistics().endedCount)
 	})
 }
 
-func TestLongJobsOfCallersLeaveOtherFlowsTheirSpareProcessors(t *testing.T) {
+func TestLongJobsOfOneCallerDoNotUseUpTheTurnsOfTheirClass(t *testing.T) {
 	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
-		(&workload{pool: pool, flow: &Flow{IsCaller: true}, computeTime: 400 * time.Millisecond}).addJobs(100)
-		sleepFor(time.Second)
-		herd := (&workload{pool: pool, flow: &Flow{}, computeTime: time.Millisecond}).addJobs(10_000)
-		require.LessOrEqual(t, measureBystander(t, pool, true, time.Second), LongJobTime)
-		require.InEpsilon(t, 4000, herd.getStatistics().endedCount, 0.1)
+		(&workload{pool: pool, route: Route{FirstRun, &Flow{}, &Flow{}}, computeTime: 400 * time.Millisecond}).addJobs(100)
+		for _, class := range []Class{smallHerd, mediumHerd, largeHerd, Background} {
+			(&workload{pool: pool, route: Route{Class: class}, computeTime: time.Millisecond}).addJobs(5000)
+		}
+		require.LessOrEqual(t, measureBystander(t, pool, FirstRun, 2*time.Second), 4*LongJobTime)
+	})
+}
+
+// Each slow mutation reads first, and so holds its permit while it waits to resume.
+func TestSlowMutationsThatReadFirstDoNotFillTheWindow(t *testing.T) {
+	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
+		route := Route{Mutation, &Flow{}, &Flow{}}
+		slow := &workload{pool: pool, route: route, blockTime: 200 * time.Microsecond, computeTime: 60 * time.Millisecond}
+		for range 2000 {
+			pool.AddTo(route, JobFunc(func(w *Worker) {
+				time.Sleep(50 * time.Microsecond)
+				slow.RunJob(w)
+			}))
+		}
+		require.LessOrEqual(t, measureBystander(t, pool, Mutation, 1900*time.Millisecond), LongJobTime)
+	})
+}
+
+func TestOverloadKeepsTheMixOfMutations(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		common := &workload{pool: pool, route: Route{Class: Mutation, Cause: &Flow{}}, computeTime: time.Millisecond}
+		rare := &workload{pool: pool, route: Route{Class: Mutation, Cause: &Flow{}}, computeTime: time.Millisecond}
+		for index := range 30_000 {
+			if index%11 == 0 {
+				rare.addJobs(1)
+			} else {
+				common.addJobs(1)
+			}
+			time.Sleep(201 * time.Microsecond)
+		}
+		require.InEpsilon(t, common.getStatistics().endedCount, 10*rare.getStatistics().endedCount, 0.2)
+	})
+}
+
+func TestPreemptedJobCostsItsCallerNoRound(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		route := Route{Class: largeHerd, Caller: &Flow{}}
+		pool.AddTo(route, JobFunc(func(*Worker) { time.Sleep(10 * callerTurnTime) }))
+		var repeated JobFunc
+		repeated = func(*Worker) {
+			time.Sleep(time.Millisecond)
+			pool.AddTo(Route{Class: largeHerd}, repeated)
+		}
+		for range 500 {
+			pool.AddTo(Route{Class: largeHerd}, repeated)
+		}
+		sleepFor(callerTurnTime)
+		next := (&workload{pool: pool, route: route}).addJobs(1)
+		sleepFor(600 * time.Millisecond)
+		require.Equal(t, 1, next.getStatistics().endedCount)
 	})
 }

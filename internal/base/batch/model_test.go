@@ -23,11 +23,12 @@ const maxFlushWait = 2*LongJobTime + time.Millisecond
 
 // model runs random jobs, and recomputes the counts of the pool from its workers every millisecond.
 type model struct {
-	t       *testing.T
-	host    host.Host
-	pool    *Pool
-	flows   []*Flow
-	classes [3]Class
+	t               *testing.T
+	host            host.Host
+	pool            *Pool
+	routes          []Route
+	causes, callers [4]Flow
+	address         Flow
 	// isSerial means that no task runs between the pool's choice of a job and its start.
 	isSerial bool
 
@@ -35,15 +36,14 @@ type model struct {
 	random        *rand.Rand
 	jobs          []*modelJob
 	endedCount    int
-	lastStarts    map[*Flow]int   // the number of each flow's last job without a class
+	lastStarts    map[Route]int   // the number of each route's last job
 	unflushedEnds []time.Duration // of the jobs that have ended since the last flush
 }
 
 type modelJob struct {
 	*model
 	number, runCount int
-	flow             *Flow
-	class            *Class
+	route            Route
 }
 
 func (m *model) drawInt(limit int) int {
@@ -64,25 +64,19 @@ func (m *model) sleepRandomly() {
 }
 
 func (m *model) addJob() {
-	job := &modelJob{model: m, flow: m.flows[m.drawInt(len(m.flows))]}
-	if index := m.drawInt(2 * len(m.classes)); index < len(m.classes) {
-		job.class = &m.classes[index]
-	}
+	job := &modelJob{model: m, route: m.routes[m.drawInt(len(m.routes))]}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.jobs = append(m.jobs, job)
 	job.number = len(m.jobs)
-	m.pool.AddTo(job.flow, job)
+	m.pool.AddTo(job.route, job)
 }
 
 func (j *modelJob) RunJob(w *Worker) {
-	if j.class != nil && !w.Enter(j.class) {
-		return
-	}
 	j.mutex.Lock()
-	if j.runCount++; j.isSerial && j.class == nil {
-		assert.Greater(j.t, j.number, j.lastStarts[j.flow], "the jobs of a flow start in order")
-		j.lastStarts[j.flow] = j.number
+	if j.runCount++; j.isSerial {
+		assert.Greater(j.t, j.number, j.lastStarts[j.route], "the jobs of a route start in order")
+		j.lastStarts[j.route] = j.number
 	}
 	j.mutex.Unlock()
 	for range j.drawInt(4) {
@@ -120,35 +114,35 @@ func (m *model) checkInvariants() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var counts [stateCount]int
-	runningCounts, longCounts, spareUsages, hasFreeWorker := map[*share]int{}, map[*Class]int{}, map[bool]int{}, false
+	runningCounts, longCounts, hasFreeWorker := map[*Flow]int32{}, map[*Flow]int32{}, false
 	for _, w := range p.busy {
 		counts[w.state]++
-		longCounts[w.longClass]++
-		if hasFreeWorker = hasFreeWorker || w.flow == nil; w.flow != nil && w.state != blocked {
-			runningCounts[w.flow.getShare()]++
-		}
-		if w.isOnSpare || w.state == runningLong {
-			spareUsages[w.flow.IsCaller || w.flow.IsNewWork]++
+		hasFreeWorker = hasFreeWorker || w.leaf == nil
+		for flow := range w.listFlows {
+			if w.state != blocked {
+				runningCounts[flow]++
+			}
+			if w.state == runningLong {
+				longCounts[flow]++
+			}
 		}
 	}
 	assert.Equal(t, counts, p.counts)
-	assert.Equal(t, [2]int{spareUsages[false], spareUsages[true]}, [2]int{p.systemSpareUsage, p.callerSpareUsage})
 	assert.LessOrEqual(t, counts[running], p.processorCount+1)
 	assert.LessOrEqual(t, len(p.idle), maxIdleCount)
-	for _, flow := range m.flows {
-		flows := p.queues[flow.getKind()]
-		assert.Equal(t, slices.Index(flows, flow)+1, flow.position)
-		assert.Equal(t, flow.jobs.GetLength() > 0, flow.position > 0)
-		assert.True(t, flow.position == 0 || flow.dueTime >= max(flows[0].dueTime, p.getDueTime(flow)))
-		assert.Equal(t, runningCounts[flow.getShare()], flow.getShare().runningCount)
-		assert.LessOrEqual(t, flow.getShare().clock, m.host.Now()+maxDebt)
+	for index := range m.causes {
+		for _, flow := range []*Flow{&m.causes[index], &m.callers[index], &m.address} {
+			assert.Equal(t, [2]int32{runningCounts[flow], longCounts[flow]}, [2]int32{flow.runningCount, flow.longCount})
+			for _, q := range flow.queues {
+				assert.Positive(t, q.queuedCount+q.activeCount, "a node without jobs was not deleted")
+				assert.True(t, q.next == nil || q.queuedCount > 0, "a node without waiting jobs is in a ring")
+				if q.jobs.GetLength() > 0 && q.next == nil && (!q.class.IsNewWork() || !q.hasContinuation()) {
+					assert.Positive(t, flow.runningCount, "no job will return a capped leaf to its ring")
+				}
+			}
+		}
 	}
-	for index := range m.classes {
-		class := &m.classes[index]
-		assert.EqualValues(t, longCounts[class], class.longCount.Load())
-		assert.True(t, class.waiters.GetLength() == 0 || longCounts[class] > 0, "no job will return the waiters of a class")
-	}
-	if p.hasQueuedJob() || len(p.resuming) > 0 {
+	if p.root.queuedCount > 0 {
 		assert.True(t, p.isCheckPending || hasFreeWorker, "jobs wait without a wake-up")
 	}
 	sum := func(counts []int) (total int) {
@@ -169,15 +163,18 @@ func (m *model) isFinished() bool {
 }
 
 func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
-	m := &model{t: t, host: h, isSerial: isSerial, random: rand.New(rand.NewPCG(seed, 1)), lastStarts: map[*Flow]int{}}
+	m := &model{t: t, host: h, isSerial: isSerial, random: rand.New(rand.NewPCG(seed, 1)), lastStarts: map[Route]int{}}
 	p := NewPool(h, 1<<m.drawInt(4), m.flush)
-	m.pool, m.flows = p, []*Flow{&p.plain}
-	for range 1 + m.drawInt(12) {
-		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0, MaxDelay: time.Duration(len(m.flows)%2) * LongJobTime})
-		if caller := m.flows[len(m.flows)-1]; m.drawInt(2) == 0 {
-			p.AddAdmitted(caller, JobFunc(func(*Worker) {}))
-			m.flows = append(m.flows, caller.admitted)
+	m.pool, m.routes = p, []Route{{}}
+	m.callers[0].Parent, m.callers[1].Parent = &m.address, &m.address
+	drawFlow := func(flows []Flow) *Flow {
+		if index := m.drawInt(len(flows) + 1); index < len(flows) {
+			return &flows[index]
 		}
+		return nil
+	}
+	for range 1 + m.drawInt(16) {
+		m.routes = append(m.routes, Route{Class(m.drawInt(int(classCount))), drawFlow(m.causes[:]), drawFlow(m.callers[:])})
 	}
 	for step := 0; (step < 500 || !m.isFinished()) && !t.Failed(); step++ {
 		if step < 500 && m.drawInt(20) == 0 {
@@ -191,10 +188,10 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	}
 	host.Sleep(h, time.Second)
 	m.checkInvariants()
-	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission(nil))
+	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission())
 	p.mutex.Lock()
-	assert.Zero(t, len(p.busy)+len(p.resuming)+p.window.openCount)
-	assert.False(t, p.hasQueuedJob() || p.isCheckPending || p.isStarting, "an idle pool has a job, a timer or a task")
+	assert.Zero(t, len(p.busy)+int(p.root.activeCount)+p.window.openCount)
+	assert.False(t, p.root.queuedCount > 0 || p.isCheckPending || p.isStarting, "an idle pool has a job, a timer or a task")
 	p.mutex.Unlock()
 	p.Close()
 	m.mutex.Lock()
@@ -224,22 +221,20 @@ func TestEveryJobRunsOnceOnThreads(t *testing.T) {
 	}
 }
 
-func TestIdlePoolRetainsNoFlowClassOrJob(t *testing.T) {
+func TestIdlePoolRetainsNoFlowOrJob(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
 		var checks []func() bool
 		for index := range 100 {
-			flow, class, payload := &Flow{IsNewWork: index%2 == 0}, &Class{}, new([64]byte)
+			flow, cause, payload := &Flow{}, &Flow{}, new([64]byte)
 			for range 5 {
-				pool.AddTo(flow, JobFunc(func(w *Worker) {
-					if w.Enter(class) {
-						w.RunBlocking(func() { time.Sleep(time.Millisecond) })
-						time.Sleep(2 * LongJobTime)
-						runtime.KeepAlive(payload)
-					}
+				pool.AddTo(Route{Class(index) % classCount, cause, flow}, JobFunc(func(w *Worker) {
+					w.RunBlocking(func() { time.Sleep(time.Millisecond) })
+					time.Sleep(2 * LongJobTime)
+					runtime.KeepAlive(payload)
 				}))
 			}
-			weakFlow, weakClass, weakPayload := weak.Make(flow), weak.Make(class), weak.Make(payload)
-			checks = append(checks, func() bool { return weakFlow.Value() != nil || weakClass.Value() != nil || weakPayload.Value() != nil })
+			weakFlow, weakCause, weakPayload := weak.Make(flow), weak.Make(cause), weak.Make(payload)
+			checks = append(checks, func() bool { return weakFlow.Value() != nil || weakCause.Value() != nil || weakPayload.Value() != nil })
 		}
 		sleepFor(time.Minute)
 		runtime.GC()

@@ -3,10 +3,6 @@ package batch
 import "time"
 
 const (
-	// MaxWaitTime is how long new work waits for admission. It outlasts a failover and the burst after it, and leaves a second
-	// of the 3 s that a mutation may take during one. The job then runs regardless, and is expected to refuse itself.
-	MaxWaitTime = 2 * time.Second
-
 	minWindowSize = 128
 	windowPeriod  = 25 * time.Millisecond
 	// The window's size is the number of permits that ended in the last targetPeriodCount periods. By Little's law it grows
@@ -59,7 +55,7 @@ func (w *window) endPermits(period int64, count int) {
 
 func (w *window) getSize() int { return max(minWindowSize, w.endedCount) }
 
-func (w *window) hasRoom(now time.Duration) bool {
+func (w *window) hasCapacity(now time.Duration) bool {
 	w.advance(now)
 	return w.openCount < w.getSize()
 }
@@ -69,12 +65,14 @@ func (w *Worker) AcquirePermit() Permit {
 	p := w.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.window.advance(w.chargedTime)
+	p.window.advance(w.startTime)
 	p.window.opened[p.window.period%maxExpiryPeriodCount]++
-	// A scarce permit costs the flow its part of the window's time, so that flows share storage as they share processors.
-	if p.window.openCount++; 2*p.window.openCount > p.window.getSize() {
-		w.flow.getShare().addCharge(targetPeriodCount*windowPeriod/time.Duration(p.window.getSize()), w.chargedTime)
-		p.updateFlow(w.flow)
+	p.window.openCount++
+	// A permit costs the caller its part of the window's time, so that callers share storage as they share processors.
+	// The last permit costs its cause and its class as much.
+	isLast := p.window.openCount >= p.window.getSize()
+	for q := w.leaf; q.isCaller || isLast && q.class.IsNewWork(); q = q.parent {
+		q.credit -= targetPeriodCount * windowPeriod / time.Duration(p.window.getSize())
 	}
 	return Permit{p, p.window.period}
 }
@@ -95,24 +93,4 @@ func (t Permit) Release(isSuccess bool) {
 		w.meanDuration += (min(time.Duration(w.period-t.period)*windowPeriod, MaxWaitTime) - w.meanDuration) / meanSampleCount
 	}
 	p.startWorkerIfLate(now)
-}
-
-// Admission is the state of a Pool's new work.
-type Admission struct {
-	WindowSize int
-	// Delay is how long ago the first waiting job became due.
-	Delay time.Duration
-}
-
-// GetAdmission includes in Delay how long the first job of flow, which may be nil, has waited.
-func (p *Pool) GetAdmission(flow *Flow) Admission {
-	now := p.host.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.window.advance(now)
-	admission := Admission{p.window.getSize(), p.queues[newWorkKind].getDelay(now)}
-	if flow != nil && flow.jobs.GetLength() > 0 {
-		admission.Delay = max(admission.Delay, now-flow.jobs.GetFirst().time)
-	}
-	return admission
 }

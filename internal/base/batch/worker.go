@@ -1,8 +1,6 @@
 package batch
 
 import (
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/base/coroutine"
@@ -27,19 +25,21 @@ type Worker struct {
 
 	pool      *Pool
 	wake      host.Signal
-	class     atomic.Pointer[Class]
 	job       queuedJob
-	dueTime   time.Duration // of job
 	isOverdue bool
 
 	// Pool.mutex guards the fields below.
-	state       workerState
-	flow        *Flow         // nil between jobs
-	chargedTime time.Duration // up to which flow has been charged
-	isOnSpare   bool          // the job is long, or started before it was due
-	longClass   *Class        // that counts the job as long
-	isOverrun   bool          // it has been measured to be long, and not only expected to
-	hasOutput   bool          // of earlier jobs, which has not been flushed
+	state      workerState
+	leaf       *queue        // nil between jobs
+	startTime  time.Duration // when the job began, or last stopped being blocked
+	isResuming bool          // the job waits in EndBlocking
+	hasOutput  bool          // of earlier jobs, which has not been flushed
+}
+
+// resumption is the queue entry of a job that waits in EndBlocking.
+type resumption struct {
+	Job    // nil
+	worker *Worker
 }
 
 func (w *Worker) run() {
@@ -62,12 +62,12 @@ func (w *Worker) runJobs() {
 	p := w.pool
 	now := p.host.Now()
 	for flushTime := now + maxQueueDelay; ; {
-		var flow *Flow
+		var leaf *queue
 		if p.counts[running] <= p.processorCount {
-			flow = p.chooseFlow(now)
+			leaf = p.chooseJob(now)
 		}
 		switch {
-		case w.hasOutput && (flow == nil || now >= flushTime):
+		case w.hasOutput && (leaf == nil || now >= flushTime):
 			w.hasOutput = false
 			p.mutex.Unlock()
 			p.flush()
@@ -75,15 +75,22 @@ func (w *Worker) runJobs() {
 			now = p.host.Now()
 			flushTime = now + min(workPerFlush*(now-startTime), LongJobTime)
 			p.mutex.Lock()
-		case flow != nil:
-			w.takeJob(flow, now)
+		case leaf != nil:
+			job := leaf.popJob()
+			if resumed, isResumption := job.Job.(resumption); isResumption {
+				p.releaseLeaf(resumed.worker.leaf, now)
+				resumed.worker.leaf = leaf
+				resumed.worker.resume(now)
+				continue
+			}
+			w.beginJob(leaf, job, now)
 			p.mutex.Unlock()
 			w.job.RunJob(w)
 			now = p.host.Now()
 			p.mutex.Lock()
 			w.endJob(now)
 		default:
-			if p.hasQueuedJob() || len(p.resuming) > 0 {
+			if p.root.queuedCount > 0 {
 				p.armCheck()
 			}
 			return
@@ -91,78 +98,86 @@ func (w *Worker) runJobs() {
 	}
 }
 
-func (w *Worker) takeJob(flow *Flow, now time.Duration) {
-	p := w.pool
-	isEarly := flow.dueTime > now || flow == p.lateFlow
-	w.job, w.flow, w.chargedTime = flow.jobs.Pop(), flow, now
-	w.dueTime, w.isOverdue = flow.dueTime, !p.isAdmitted(flow, now)
-	w.setOnSpare(isEarly && p.hasSpareProcessor(flow))
-	used := flow.getShare()
-	used.clock = max(used.clock, w.job.time)
-	used.runningCount++
-	p.updateFlow(flow)
-	if p.startWorkerIfLate(now); w.hasOutput {
-		p.armCheck()
+func (w *Worker) beginJob(leaf *queue, job queuedJob, now time.Duration) {
+	w.leaf, w.job, w.isOverdue = leaf, job, leaf.class == Mutation && now-job.time >= MaxWaitTime
+	w.startRunning(now)
+	w.pool.startWorkerIfLate(now)
+	if w.hasOutput {
+		w.pool.armCheck()
 	}
 }
 
 func (w *Worker) endJob(now time.Duration) {
-	w.flow.getShare().runningCount--
-	w.flow.meanJobTime += (now - w.chargedTime - w.flow.meanJobTime) / meanSampleCount
-	w.setState(running, now)
-	w.job, w.flow, w.hasOutput = queuedJob{}, nil, true
-	w.class.Store(nil)
-	w.pool.resumeWorkers(now)
+	w.stopRunning(now)
+	w.setState(running)
+	w.pool.releaseLeaf(w.leaf, now)
+	w.job, w.leaf, w.hasOutput = queuedJob{}, nil, true
 }
 
-func (w *Worker) setOnSpare(isOnSpare bool) {
-	usage := w.pool.getSpareUsage(w.flow)
-	if w.isOnSpare {
-		*usage--
-	}
-	if w.isOnSpare = isOnSpare; isOnSpare {
-		*usage++
-	}
+func (w *Worker) setState(state workerState) {
+	w.pool.counts[w.state]--
+	w.pool.counts[state]++
+	w.state = state
 }
 
-// setState charges the job's flow for the time since the last call.
-func (w *Worker) setState(state workerState, now time.Duration) {
-	p, class := w.pool, w.class.Load()
-	if state == blocked {
-		w.flow.getShare().runningCount--
-		w.flow.blockedCount++
-	}
-	if w.state == blocked {
-		w.flow.getShare().runningCount++
-		w.flow.blockedCount--
-	} else {
-		w.flow.getShare().addCharge(max(0, now-w.chargedTime), now)
-	}
-	p.updateFlow(w.flow)
-	w.setOnSpare(state == runningLong)
-	p.counts[w.state]--
-	p.counts[state]++
-	w.state, w.chargedTime = state, now
-	if state == runningLong && w.longClass == nil && class != nil {
-		w.longClass = class
-		class.longCount.Add(1)
-	} else if state != runningLong && w.longClass != nil {
-		w.endLongJob(now)
+// listFlows yields the flows that count the job.
+func (w *Worker) listFlows(yield func(*Flow) bool) {
+	for q := w.leaf; q != nil; q = q.parent {
+		if q.flow != nil && q.flow != &w.pool.otherCauses && !yield(q.flow) {
+			return
+		}
 	}
 }
 
-// markOverrun follows each LongJobTime that the job runs.
-func (w *Worker) markOverrun(now time.Duration) {
-	if w.setState(runningLong, now); w.longClass != nil && !w.isOverrun {
-		w.isOverrun = true
-		w.longClass.overrunCount.Add(1)
+func (w *Worker) startRunning(now time.Duration) {
+	w.setState(running)
+	w.startTime = now
+	for q := w.leaf; q != nil; q = q.parent {
+		q.runningCount++
+	}
+	for flow := range w.listFlows {
+		flow.runningCount++
+	}
+}
+
+// markLong lets another worker take the turns, while the job continues beside the workers.
+func (w *Worker) markLong() {
+	w.setState(runningLong)
+	for flow := range w.listFlows {
+		flow.longCount++
+	}
+}
+
+// stopRunning charges the time since startRunning. A class or a cause pays only for the time that kept other jobs waiting, so
+// that the long jobs of one caller do not use up the turns of the other callers.
+func (w *Worker) stopRunning(now time.Duration) {
+	runTime := max(0, now-w.startTime)
+	for q := w.leaf; q != nil; q = q.parent {
+		q.runningCount--
+		if q.isCaller {
+			q.credit -= runTime
+		} else {
+			q.credit -= min(runTime, LongJobTime)
+		}
+	}
+	for flow := range w.listFlows {
+		flow.runningCount--
+		if w.state == runningLong {
+			flow.longCount, flow.slowUntil = flow.longCount-1, max(flow.slowUntil, now+runTime)
+		}
+		for _, q := range flow.queues {
+			if q.queuedCount > 0 {
+				q.link(now)
+			}
+		}
 	}
 }
 
 // GetWaitTime returns how long the job was queued.
 func (w *Worker) GetWaitTime() time.Duration { return w.pool.host.Now() - w.job.time }
 
-// IsOverdue reports whether the job is new work that has started without admission, because it has been due for MaxWaitTime.
+// IsOverdue reports whether the job is a Mutation that has waited for MaxWaitTime. It was not admitted, and must only
+// refuse its request.
 func (w *Worker) IsOverdue() bool { return w.isOverdue }
 
 // BeginBlocking lets the job wait at no cost, and without delaying the other jobs or their output.
@@ -172,58 +187,44 @@ func (w *Worker) BeginBlocking() {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	w.setState(blocked, now)
-	p.resumeWorkers(now)
+	w.stopRunning(now)
+	w.setState(blocked)
 	p.startWorkerIfLate(now)
 }
 
-// EndBlocking follows BeginBlocking. It waits until the job would be allowed to start, since many jobs can block on one
-// processor, and then all need their own.
+// EndBlocking follows BeginBlocking. Many jobs can block on one processor, and then all need their own, so the job waits in
+// the class Continuation if no processor is free or it is capped.
 func (w *Worker) EndBlocking() {
 	p := w.pool
 	now := p.host.Now()
 	p.mutex.Lock()
-	if w.tryResume(now) {
+	if p.isClosed || w.canResume(now) {
+		w.startRunning(now)
 		p.mutex.Unlock()
 		return
 	}
-	p.resuming = append(p.resuming, w)
-	p.armCheck()
+	w.isResuming = true
+	p.pushJob(p.findOrAddLeaf(Route{Continuation, w.leaf.cause, w.leaf.flow}), resumption{worker: w}, now)
+	p.startWorkerIfLate(now)
 	p.mutex.Unlock()
 	w.wake.Wait(host.Forever)
 }
 
-func (w *Worker) tryResume(now time.Duration) bool {
-	p, class := w.pool, w.class.Load()
-	isEarly, isLong := p.getDueTime(w.flow) > now, class != nil && class.overrunCount.Load() > 0
-	if !p.canResume() || !p.isClosed && (isEarly && !p.hasSpareProcessor(w.flow) || isLong && p.isFull(class)) {
-		return false
-	}
-	if isLong {
-		w.setState(runningLong, now)
-		p.armCheck()
-	} else {
-		w.setState(running, now)
-		w.setOnSpare(isEarly)
-	}
-	return true
-}
-
-// resumeWorkers continues the jobs that wait in EndBlocking, as far as it can. It follows each job, and thousands wait after
-// an outage, so it stops once the processors are taken.
-func (p *Pool) resumeWorkers(now time.Duration) {
-	keptCount, index := 0, 0
-	for ; index < len(p.resuming) && p.canResume(); index++ {
-		if w := p.resuming[index]; w.tryResume(now) {
-			w.wake.Notify()
-		} else {
-			p.resuming[keptCount], keptCount = w, keptCount+1
+func (w *Worker) canResume(now time.Duration) bool {
+	p := w.pool
+	for q := w.leaf; q != nil; q = q.parent {
+		if p.isCapped(q, now) {
+			return false
 		}
 	}
-	p.resuming = slices.Delete(p.resuming, keptCount, index)
+	return p.counts[running] <= p.processorCount
 }
 
-func (p *Pool) canResume() bool { return p.isClosed || p.counts[running] <= p.processorCount }
+func (w *Worker) resume(now time.Duration) {
+	w.isResuming = false
+	w.startRunning(now)
+	w.wake.Notify()
+}
 
 // RunBlocking calls wait between BeginBlocking and EndBlocking.
 func (w *Worker) RunBlocking(wait func()) {

@@ -26,8 +26,6 @@ const (
 	maxAccountBytes = 512 << 20
 	// accountBytes is the memory of an idle connection.
 	accountBytes = 2 << 10
-	// maxSmallAccountBytes holds about 100 calls with small results; see GetFlow.
-	maxSmallAccountBytes = 128 << 10
 	// reserveDivisor sets the part of a Budget that only updates may use.
 	reserveDivisor = 8
 )
@@ -63,11 +61,10 @@ type CallerKey struct {
 }
 
 type caller struct {
-	key                CallerKey
-	budget             *Budget
-	usedBytes          atomic.Int64
-	flow, identityFlow batch.Flow
-	largeAccountFlow   batch.Flow // see GetFlow
+	key       CallerKey
+	budget    *Budget
+	usedBytes atomic.Int64
+	flow      batch.Flow
 }
 
 // New returns a Budget of limitBytes.
@@ -94,8 +91,7 @@ func (b *Budget) addAccount(key CallerKey) *caller {
 	defer b.mutex.Unlock()
 	found := b.callers[key]
 	if found == nil {
-		found = &caller{key: key, budget: b, flow: batch.Flow{IsNewWork: true}, identityFlow: batch.Flow{IsCaller: true}}
-		found.largeAccountFlow.IsNewWork = true
+		found = &caller{key: key, budget: b}
 		b.callers[key] = found
 	}
 	found.addBytes(accountBytes)
@@ -119,6 +115,7 @@ func (c *caller) addBytes(byteCount int64) {
 // concurrent use. Charges may be released after Close.
 type Account struct {
 	caller     atomic.Pointer[caller]
+	flow       atomic.Pointer[batch.Flow]
 	limitBytes int64
 	// usedBytes includes each held Shared in full, whoever pays for it.
 	usedBytes atomic.Int64
@@ -127,29 +124,29 @@ type Account struct {
 // Open attaches a new Account to b.
 func (a *Account) Open(b *Budget, key CallerKey) {
 	a.limitBytes = min(maxAccountBytes, b.limitBytes/4)
-	a.caller.Store(b.addAccount(key))
+	a.attachCaller(b.addAccount(key))
+}
+
+func (a *Account) attachCaller(payer *caller) {
+	flow := &payer.flow
+	if payer.key.IsShared {
+		flow = &batch.Flow{Parent: flow}
+	}
+	a.flow.Store(flow)
+	a.caller.Store(payer)
 }
 
 // SetCaller directs later charges to the caller of key. Earlier ones stay with their caller.
 func (a *Account) SetCaller(key CallerKey) {
 	if previous := a.caller.Load(); previous.key != key {
-		a.caller.Store(previous.budget.addAccount(key))
+		a.attachCaller(previous.budget.addAccount(key))
 		previous.addBytes(-accountBytes)
 	}
 }
 
-// GetFlow returns the flow that pays for the processor time of the caller's new work. A flow is served in order, so a
-// shared caller has a second one for its large accounts. A flow for each account would give one client any number of shares.
-func (a *Account) GetFlow() *batch.Flow {
-	payer := a.caller.Load()
-	if payer.key.IsShared && a.usedBytes.Load() > maxSmallAccountBytes {
-		return &payer.largeAccountFlow
-	}
-	return &payer.flow
-}
-
-// GetIdentityFlow returns the flow that pays for moving open subscriptions to the caller. They do not wait behind its new work.
-func (a *Account) GetIdentityFlow() *batch.Flow { return &a.caller.Load().identityFlow }
+// GetFlow returns the flow that pays for the account's processor time. The accounts of a shared caller take turns within the
+// turn of that caller, so one client neither keeps the others waiting nor gains by opening connections.
+func (a *Account) GetFlow() *batch.Flow { return a.flow.Load() }
 
 // CheckCapacity returns an error if updates of byteCount would be refused even if nothing else were charged.
 func (a *Account) CheckCapacity(byteCount int) *function.Error {

@@ -67,7 +67,6 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &connection{gateway: g, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
-	c.flow.IsCaller = true
 	c.acceptsParts = request.URL.Query().Get("parts") == "true"
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -11,8 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/base/batch"
-	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 )
@@ -142,7 +141,9 @@ func TestKernelQueuesFewOldValuesForASlowReader(t *testing.T) {
 
 func TestChangesOfIdentityInOneMessageShareTheirWork(t *testing.T) {
 	const subscriptionCount, changeCount = 1000, 1000
-	s := startServer(t, newStore(), func(g *Gateway) { g.config.Pool = batch.NewPool(host.NewSystem(), 1, func() {}) })
+	processorCount := runtime.GOMAXPROCS(1) // the size of the pool
+	s := startServer(t, newStore())
+	runtime.GOMAXPROCS(processorCount)
 	socket := s.dial()
 	for id := range subscriptionCount {
 		socket.send(formatSubscribe(id+1, "keys:get", "a"))

@@ -22,7 +22,7 @@ const (
 // flushQueue holds connections that have output. The updates that one gets while it waits here share a write.
 type flushQueue struct {
 	pool        *batch.Pool
-	flow        *batch.Flow // nil if its writes are due at once
+	route       batch.Route // zero for prompt writes
 	waitSeconds prometheus.Observer
 
 	mutex       sync.Mutex
@@ -43,10 +43,8 @@ func (q *flushQueue) scheduleAndUnlock() {
 		q.jobCount++
 	}
 	q.mutex.Unlock()
-	if needsJob && q.flow != nil {
-		q.pool.AddTo(q.flow, q)
-	} else if needsJob {
-		q.pool.Add(q)
+	if needsJob {
+		q.pool.AddTo(q.route, q)
 	}
 }
 

@@ -64,7 +64,7 @@ func (c *connection) suspendSubscriptions() {
 	for _, s := range c.subscriptions {
 		handles, s.awaitsIdentity = append(handles, s.rebind(c, c.principal)), s.sentLabel != 0
 	}
-	c.gateway.config.Pool.AddTo(c.memory.GetIdentityFlow(), batch.JobFunc(func(*batch.Worker) {
+	c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Continuation, Caller: c.memory.GetFlow()}, batch.JobFunc(func(*batch.Worker) {
 		c.resumeSubscriptions()
 		closeHandles(handles...) // closing last keeps the shared results alive for the new bindings
 	}))

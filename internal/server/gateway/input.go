@@ -24,7 +24,6 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 // input is the state of a connection's reading. Only its job uses it.
 type input struct {
 	worker      *batch.Worker // the one that runs the job
-	flow        batch.Flow    // for the jobs after the first of a large input
 	reader      protocol.LineReader
 	inputCharge budget.Charge // for the buffers of reader, and deferredLines
 	// deferredLines arrived after the token had expired during an upload. Each ends with a line feed.
@@ -70,7 +69,7 @@ func (c *connection) RunJob(w *batch.Worker) {
 	}
 	c.writeRemainderAndUnlock()
 	if hasMore {
-		c.gateway.config.Pool.AddTo(&c.flow, c)
+		c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Continuation, Caller: c.memory.GetFlow()}, c)
 	} else if c.eventCount.Add(-eventCount) > 0 {
 		c.gateway.config.Pool.Add(c)
 	}

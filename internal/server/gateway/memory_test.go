@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,7 +18,6 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.
@@ -297,19 +295,10 @@ func (s *testServer) dialWithSubscriptions(subscriptionCount int) *batch.Flow {
 	return added[0].memory.GetFlow()
 }
 
-// The pool serves a flow in order, and refuses its new work by its delay.
-func TestAnonymousClientDoesNotQueueBehindALargeOneAtItsAddress(t *testing.T) {
+func TestAnonymousClientsOfOneAddressTakeTurnsWithinOneShare(t *testing.T) {
 	s := startServer(t, newStore())
-	small := s.dialWithSubscriptions(20)
-	require.NotSame(t, small, s.dialWithSubscriptions(200))
-	require.Same(t, small, s.dialWithSubscriptions(1), "each connection would add a share of the processors")
-}
-
-func TestKnownIssueAnonymousClientsOfOneAddressShareARunQueue(t *testing.T) {
-	s := startServer(t, newStore())
-	var violation error
-	if first, second := s.dialWithSubscriptions(200), s.dialWithSubscriptions(200); first == second {
-		violation = errors.New("the queries of one large connection wait behind all subscriptions that the other opens")
-	}
-	knownissue.ExpectFailure(t, violation)
+	first, second := s.dialWithSubscriptions(200), s.dialWithSubscriptions(200)
+	require.NotSame(t, first, second, "the queries of one connection would wait behind all subscriptions of the other")
+	require.NotNil(t, first.Parent)
+	require.Same(t, first.Parent, second.Parent, "each connection would add a share of the processors")
 }

@@ -52,9 +52,6 @@ func (e *execution) RunJob(w *batch.Worker) {
 	needsFreshStamp := !isResolved
 	if isResolved {
 		class := e.executor.getClass(e.request.Function)
-		if !w.Enter(&class.Class) {
-			return
-		}
 		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load())
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
@@ -72,10 +69,6 @@ const lateRunMargin = time.Second
 // scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
 // since they must not wait for that caller's jobs. It waits for a worker only until the last deadline of the members.
 func (e *execution) scheduleRun(x *transaction) {
-	var class *functionClass
-	if e.callee != nil {
-		class = e.executor.getClass(e.request.Function)
-	}
 	var isTaken atomic.Bool // by the job, or by the timer
 	timer := x.host.AfterFunc(max(x.getLastDeadline()-x.host.Now(), 0), func() {
 		if !isTaken.Swap(true) {
@@ -85,23 +78,22 @@ func (e *execution) scheduleRun(x *transaction) {
 	isShared := x.isShared()
 	needsAdmission := x.plan.needsAdmission && !isShared
 	job := batch.JobFunc(func(w *batch.Worker) {
-		if isTaken.Load() || class != nil && !w.Enter(&class.Class) || isTaken.Swap(true) {
+		if isTaken.Swap(true) {
 			return
 		}
 		timer.Stop()
 		e.runRetry(w, x, needsAdmission)
 	})
-	switch pool := e.executor.pool; {
+	route := e.executor.getRoute(batch.Continuation, &e.request)
+	switch {
 	case isShared:
-		pool.AddTo(&batch.Flow{IsCaller: true}, job)
+		route.Caller = nil
 	case needsAdmission:
-		pool.AddTo(e.request.Flow, job)
-	default:
-		if pool.GetDebt(e.request.Flow) > 0 {
-			x.transferKeys() // so that no later request waits for it
-		}
-		pool.AddAdmitted(e.request.Flow, job)
+		route.Class = batch.Mutation
+	case e.executor.pool.IsSlow(route.Caller):
+		x.transferKeys() // so that no later request waits for it
 	}
+	e.executor.pool.AddTo(route, job)
 }
 
 func (e *execution) runRetry(w *batch.Worker, x *transaction, needsAdmission bool) {

@@ -60,12 +60,12 @@ type Executor struct {
 
 // NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
 func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.Pool) *Executor {
-	return &Executor{transactor: transactor, catalog: catalog, pool: pool, sharedFlow: batch.Flow{IsNewWork: true}}
+	return &Executor{transactor: transactor, catalog: catalog, pool: pool}
 }
 
 // functionClass is the state of one function.
 type functionClass struct {
-	batch.Class
+	flow batch.Flow
 	// freshUntil is the time until which requests start at a fresh stamp; see preferFreshStarts.
 	freshUntil atomic.Int64
 }
@@ -76,6 +76,15 @@ func (e *Executor) getClass(name string) *functionClass {
 		class, _ = e.classes.LoadOrStore(name, &functionClass{})
 	}
 	return class.(*functionClass)
+}
+
+// getRoute gives a request its function as the cause, once that function is known to exist.
+func (e *Executor) getRoute(class batch.Class, request *Request) batch.Route {
+	route := batch.Route{Class: class, Caller: request.Flow}
+	if known, isFound := e.classes.Load(request.Function); isFound {
+		route.Cause = &known.(*functionClass).flow
+	}
+	return route
 }
 
 // Execute runs the mutation at most once across all calls with the same request, on any server, and
@@ -94,12 +103,8 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply,
 func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
 	request.Flow = cmp.Or(request.Flow, &e.sharedFlow)
-	if delay := e.pool.GetAdmission(request.Flow).Delay; delay >= batch.MaxWaitTime {
-		done(Reply{}, t.recordFailure(newOverloadError(delay)))
-		return
-	}
 	now := t.host.Now()
-	e.pool.AddTo(request.Flow, &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
+	e.pool.AddTo(e.getRoute(batch.Mutation, &request), &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
 }
 
 func newOverloadError(delay time.Duration) error {

@@ -86,7 +86,7 @@ func measureGoodput(t *testing.T, writerCount int, hasDistinctArguments bool) in
 		var writers sync.WaitGroup
 		for index := range writerCount {
 			writers.Go(func() {
-				for flow := (&batch.Flow{IsNewWork: true}); time.Now().Before(endTime); {
+				for flow := (&batch.Flow{}); time.Now().Before(endTime); {
 					request := newRequest("slow", "hot")
 					if hasDistinctArguments {
 						request.Arguments = fmt.Appendf(nil, "%q", request.ID)

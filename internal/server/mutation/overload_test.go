@@ -44,7 +44,7 @@ func (f *fixture) offerLoad(l load) (result loadResult) {
 	var mutex sync.Mutex
 	for index := range int(l.duration / l.interval) {
 		request, startTime := newRequest(cmp.Or(l.name, "increment"), l.keyPrefix+strconv.Itoa(index)), time.Now()
-		request.Flow = cmp.Or(l.flow, &batch.Flow{IsNewWork: true})
+		request.Flow = cmp.Or(l.flow, &batch.Flow{})
 		group.Add(1)
 		f.Start(request, testTimeout, func(_ Reply, err error) {
 			defer group.Done()
@@ -66,7 +66,7 @@ func (f *fixture) offerLoad(l load) (result loadResult) {
 func (f *fixture) requireBystanderServed(t *testing.T, heavy load, maxLatency time.Duration) {
 	var group sync.WaitGroup
 	group.Go(func() { f.offerLoad(heavy) })
-	result := f.offerLoad(load{duration: 8 * time.Second, interval: 50 * time.Millisecond, keyPrefix: "bystander", flow: &batch.Flow{IsNewWork: true}})
+	result := f.offerLoad(load{duration: 8 * time.Second, interval: 50 * time.Millisecond, keyPrefix: "bystander", flow: &batch.Flow{}})
 	group.Wait()
 	assert.Equal(t, 160, result.commitCount)
 	require.Less(t, result.worstLatency, maxLatency)
@@ -164,7 +164,7 @@ func newSlowProgram(wait func(*function.Call)) functiontest.Program {
 
 func TestSlowMutationsDelayNoOtherCaller(t *testing.T) {
 	for _, runTime := range []time.Duration{60 * time.Millisecond, time.Second} {
-		for _, flow := range []*batch.Flow{{IsNewWork: true}, nil} {
+		for _, flow := range []*batch.Flow{{}, nil} {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) { time.Sleep(runTime) }))
 				f.requireBystanderServed(t, load{duration: 4 * time.Second, interval: 2 * time.Millisecond, name: "slow", flow: flow}, 4*batch.LongJobTime)
@@ -193,7 +193,7 @@ func TestSlowRetriesDelayNoOtherCaller(t *testing.T) {
 				}
 				return nil
 			}
-			heavy := load{duration: 100 * time.Microsecond, interval: time.Microsecond, name: "slow", keyPrefix: "heavy", flow: &batch.Flow{IsNewWork: true}}
+			heavy := load{duration: 100 * time.Microsecond, interval: time.Microsecond, name: "slow", keyPrefix: "heavy", flow: &batch.Flow{}}
 			f.requireBystanderServed(t, heavy, 4*batch.LongJobTime)
 			require.EqualValues(t, 100+160, f.store.commitCount.Load())
 		})
@@ -208,13 +208,13 @@ func TestGroupDoesNotWaitForTheCallerOfOneMember(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			f.serializeCommits(time.Now(), commitTime)
 			heavy := newRequest("increment", "a")
-			heavy.Flow = &batch.Flow{IsNewWork: true}
+			heavy.Flow = &batch.Flow{}
 			for _, request := range []Request{newRequest("increment", "a"), heavy} {
 				f.Start(request, testTimeout, func(Reply, error) {})
 				time.Sleep(time.Millisecond)
 			}
 			for range 3 {
-				f.pool.AddAdmitted(heavy.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Second) }))
+				f.pool.AddTo(f.getRoute(batch.Continuation, &heavy), batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Second) }))
 			}
 			time.Sleep(delay)
 			startTime := time.Now()
@@ -227,7 +227,7 @@ func TestGroupDoesNotWaitForTheCallerOfOneMember(t *testing.T) {
 func TestCallerWhoOverloadsStorageDelaysNoOther(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.serializeCommits(time.Now(), time.Millisecond)
-		f.requireBystanderServed(t, load{duration: 6 * time.Second, interval: time.Millisecond / 3, flow: &batch.Flow{IsNewWork: true}}, maxBystanderLatency)
+		f.requireBystanderServed(t, load{duration: 6 * time.Second, interval: time.Millisecond / 3, flow: &batch.Flow{}}, maxBystanderLatency)
 	})
 }
 
@@ -275,10 +275,10 @@ func TestRetryWaitsForAWorkerOnlyUntilTheTimeout(t *testing.T) {
 	for _, failure := range []error{kv.ErrConflict, kv.ErrCatalogChanged} { // the first makes the retry a group
 		runFixture(t, func(t *testing.T, f *fixture) {
 			request := newRequest("increment", "a")
-			request.Flow = &batch.Flow{IsNewWork: true}
+			request.Flow = &batch.Flow{}
 			f.store.findFailure = func(*kv.Transaction) error {
 				for range 10 {
-					f.pool.AddAdmitted(request.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(3 * time.Second) }))
+					f.pool.AddTo(f.getRoute(batch.Continuation, &request), batch.JobFunc(func(*batch.Worker) { time.Sleep(3 * time.Second) }))
 				}
 				return failure
 			}
@@ -292,11 +292,11 @@ func TestRetryWaitsForAWorkerOnlyUntilTheTimeout(t *testing.T) {
 func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		request := newRequest("increment", "a")
-		request.Flow = &batch.Flow{IsNewWork: true}
+		request.Flow = &batch.Flow{}
 		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
 			if number == 1 {
 				f.writeValue("a", "1")
-				f.pool.AddAdmitted(request.Flow, batch.JobFunc(func(*batch.Worker) {
+				f.pool.AddTo(f.getRoute(batch.Continuation, &request), batch.JobFunc(func(*batch.Worker) {
 					time.Sleep(time.Second)
 					f.writeValue("a", "2")
 					time.Sleep(time.Second)

@@ -16,7 +16,7 @@ import (
 const (
 	maxAdmissionCount   = 1 << 17
 	admissionRetryDelay = 50 * time.Millisecond
-	// maxAdmissionDelay lets a first run wait as long as a mutation, and then for a while in Scheduler.backlog.
+	// maxAdmissionDelay exceeds the wait of a mutation, so that overload refuses mutations first.
 	maxAdmissionDelay = batch.MaxWaitTime + time.Second
 )
 
@@ -33,7 +33,7 @@ type stampQueue struct {
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	now := s.host.Now()
 	for _, u := range subscriptions {
-		u.request.Flow, u.startTime = cmp.Or(u.request.Flow, s.backlog.flow), now
+		u.request.Flow, u.startTime = cmp.Or(u.request.Flow, &s.defaultCaller), now
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -52,16 +52,15 @@ func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	return nil
 }
 
-// getFirstRunDelay returns the longest delay of the queues that the first runs of one caller's subscriptions would wait in.
-// It requires s.mutex.
+// getFirstRunDelay returns the longest delay of the queues that the first runs of one caller's subscriptions would wait in,
+// and of the re-runs that they would add to. It requires s.mutex.
 func (s *Scheduler) getFirstRunDelay(subscriptions []*Subscription) time.Duration {
-	delay := s.pool.GetAdmission(subscriptions[0].request.Flow).Delay
-	if delay > batch.MaxWaitTime/2 { // otherwise they will not enter the backlog, which may hold only resumed subscriptions
-		delay = max(delay, s.pool.GetAdmission(s.backlog.flow).Delay)
-	}
+	route := batch.Route{Class: batch.FirstRun, Caller: subscriptions[0].request.Flow} // where large arguments are validated
+	delay := max(s.pool.GetDelay(), s.pool.GetRouteDelay(route))
 	for _, u := range subscriptions {
 		if known := s.profiles[u.request.Function]; known != nil {
-			delay = max(delay, s.pool.GetClassDelay(&known.class))
+			route.Cause = &known.flow
+			delay = max(delay, s.pool.GetRouteDelay(route))
 		}
 	}
 	return delay
@@ -117,12 +116,11 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 			s.joinQueryOrEnd(u, program, stamp)
 		}
 	}
-	reason := newCause()
 	for _, u := range advances {
 		if u.member != nil {
 			u.member.group.requireLabel(stamp)
 		} else {
-			s.requireLabel(u, stamp, reason)
+			s.requireLabel(u, stamp, batch.Update)
 		}
 	}
 	return nil
@@ -168,27 +166,26 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 		if u.member != nil {
 			u.member.invocation = called
 		}
-		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), s.getFirstRunCause(u))
+		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), u.getFirstRunClass())
 	}
 	return nil
 }
 
-func (s *Scheduler) getFirstRunCause(u *Subscription) cause {
-	reason := s.backlog
-	if !u.request.IsResumed {
-		reason.flow = u.request.Flow
+func (u *Subscription) getFirstRunClass() batch.Class {
+	if u.request.IsResumed {
+		return batch.Resume
 	}
-	return reason
+	return batch.FirstRun
 }
 
 // requireLabel makes the subscription receive a label at or above stamp.
-func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason cause) {
+func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, class batch.Class) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if q := u.query; q != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		s.addWaiter(u, stamp, reason)
+		s.addWaiter(u, stamp, class)
 	} else {
 		s.stampRequests.earlyAdvance = chooseNewer(s.stampRequests.earlyAdvance, stamp)
 	}

@@ -19,7 +19,7 @@ func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, st
 		return
 	}
 	lateTimer := s.host.AfterFunc(max(u.startTime+staleDelay-s.host.Now(), 0), func() { u.deliverStale(nil, 0, "the subscription is waiting for a worker") })
-	s.pool.AddTo(u.request.Flow, batch.JobFunc(func(w *batch.Worker) {
+	s.pool.AddTo(batch.Route{Class: u.getFirstRunClass(), Caller: u.request.Flow}, batch.JobFunc(func(w *batch.Worker) {
 		pending.RunJob(w)
 		lateTimer.Stop()
 	}))

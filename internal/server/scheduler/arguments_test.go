@@ -32,12 +32,12 @@ func TestLargeArgumentsDelayNoOtherSubscription(t *testing.T) {
 			recorders = append(recorders, f.subscribe(newRequest("get", key)))
 		}
 		sleepFor(100 * time.Millisecond)
-		require.Empty(t, recorders[0].events)
-		require.Equal(t, []string{"3"}, recorders[3].events)
+		require.Empty(t, recorders[0].getEvents())
+		require.Equal(t, []string{"3"}, recorders[3].getEvents())
 
 		sleepFor(10 * time.Second)
 		for index, expected := range [][]string{{"stale", "1"}, {"stale", "1"}, {"stale", "2"}} {
-			require.Equal(t, expected, recorders[index].events)
+			require.Equal(t, expected, recorders[index].getEvents())
 		}
 		require.Same(t, recorders[0].results[0], recorders[1].results[0])
 	})

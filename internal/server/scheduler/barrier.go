@@ -26,9 +26,8 @@ type barrierRun struct {
 	// Scheduler.mutex guards these until isDone, after which they are immutable.
 	isDone     bool
 	waiters    []*groupMember
-	callers    callerSet // in whose flows it is queued
-	claimNames []string  // those of key and, once isDone, those that the run read
-	result     *Result   // nil if the run failed
+	claimNames []string // those of key and, once isDone, those that the run read
+	result     *Result  // nil if the run failed
 }
 
 type barrierRunKey struct {
@@ -59,8 +58,9 @@ func (s *Scheduler) joinBarrierRun(m *groupMember) *barrierRun {
 	if run.isDone {
 		return run
 	}
-	if run.waiters = append(run.waiters, m); run.callers.addFlow(u.request.Flow) {
-		s.pool.AddAdmitted(u.request.Flow, run)
+	run.waiters = append(run.waiters, m)
+	if len(run.waiters) == 1 || !run.isStarted.Load() && run.waiters[0].subscription.request.Flow != u.request.Flow {
+		s.pool.AddTo(batch.Route{Class: batch.Continuation, Cause: &run.profile.flow, Caller: u.request.Flow}, run)
 	}
 	return nil
 }
@@ -78,9 +78,10 @@ func (b *barrierRun) RunJob(owner *batch.Worker) {
 		outcome, err = s.getWorker(owner).runFunction(callee, arguments, b.identity, cache.Options{At: b.key.stamp, IsStalled: s.isStalled})
 		s.metrics.recordRun(s.host.Now()-startTime, false)
 	}
-	flow := &batch.Flow{}
-	for chunk := range slices.Chunk(b.recordOutcome(&outcome, err), fanOutChunkSize) {
-		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
+	waiters := b.recordOutcome(&outcome, err)
+	route := batch.Route{Class: batch.ChooseUpdateClass(len(waiters)), Cause: &s.deliveries}
+	for chunk := range slices.Chunk(waiters, fanOutChunkSize) {
+		s.pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 			for _, m := range chunk {
 				m.resumeGroup(b)
 			}

@@ -27,7 +27,7 @@ func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subs
 }
 
 // failRefresh retries the query after a delay. Storage errors appear to subscribers as staleness.
-func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasExpensive bool) {
+func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	q := r.query
 	failure, isReported := errors.AsType[*function.Error](err)
 	isReported = isReported && !failure.Code.IsRetryable()
@@ -37,9 +37,6 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 	if isReported {
 		delay = q.countFailure()
 		q.needsBroadcast = true
-		if wasExpensive {
-			q.slowRunCount = minSlowRunCount
-		}
 	}
 	isFirstFailure := q.failureCount == 1
 	q.mutex.Unlock()

@@ -20,7 +20,10 @@ import (
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
-const largeCount = 4096
+const (
+	largeCount  = 4096
+	slowRunTime = 50 * time.Millisecond
+)
 
 // subscribeHerd starts distinct queries that read the key "hot" and their own number. Once either
 // is set, a run takes 1 ms of virtual time.
@@ -95,20 +98,10 @@ func countHerdResults(t *testing.T, queryCount int, duration time.Duration) (res
 	return resultCount
 }
 
-func checkHerdGetsHalfOfTheProcessors(t *testing.T, queryCount int) error {
-	if resultCount := countHerdResults(t, queryCount, 300*time.Millisecond); resultCount > 330 {
-		return fmt.Errorf("a herd used %d ms of two processors in 300 ms", resultCount)
+func TestHerdTakesIdleProcessorsAtOnce(t *testing.T) {
+	for _, queryCount := range []int{900, 2500} {
+		require.InDelta(t, 600, countHerdResults(t, queryCount, 300*time.Millisecond), 10)
 	}
-	return nil
-}
-
-func TestHerdThatIsInTimeGetsHalfOfTheProcessors(t *testing.T) {
-	require.NoError(t, checkHerdGetsHalfOfTheProcessors(t, 900))
-}
-
-// Half of the processors would miss the push deadline, so no schedule keeps both promises.
-func TestKnownIssueLateHerdTakesOverHalfOfTheProcessors(t *testing.T) {
-	knownissue.ExpectFailure(t, checkHerdGetsHalfOfTheProcessors(t, 2500))
 }
 
 func TestKnownIssueHerdBeyondTheProcessorsMissesThePushDeadline(t *testing.T) {
@@ -138,7 +131,7 @@ func TestWritesToSeveralHotRowsShareAPass(t *testing.T) {
 			herd = append(herd, f.subscribe(newRequest("slow", strconv.Itoa(index))))
 		}
 		f.write("hot0", "first")
-		sleepFor(400 * time.Millisecond) // the herd is now throttled
+		sleepFor(400 * time.Millisecond) // most of the herd is still queued
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for index := range writeCount {
@@ -146,7 +139,7 @@ func TestWritesToSeveralHotRowsShareAPass(t *testing.T) {
 		}
 		herd[0].Close() // its id passes to the next query while it awaits the pass
 		herd[0] = f.subscribe(newRequest("slow", "new"))
-		sleepFor(maxThrottleDelay)
+		sleepFor(500 * time.Millisecond)
 		runtime.ReadMemStats(&after)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(herdSize*writeCount*pointerBytes))
 		f.write("hot0", "last")
@@ -168,7 +161,7 @@ func (n *newWork) RunJob(w *batch.Worker) {
 
 func (f *fixture) startNewWork() *newWork {
 	started := &newWork{}
-	f.pool.AddTo(&batch.Flow{IsNewWork: true}, started)
+	f.pool.AddTo(batch.Route{Class: batch.Mutation}, started)
 	return started
 }
 
@@ -179,6 +172,9 @@ func (f *fixture) requireAdmission() {
 	_, _, err := f.Query(newRequest("get", "a"), 4*batch.LongJobTime)
 	require.NoError(f.t, err)
 	sleepFor(0)
+	if !mutation.isAdmitted.Load() {
+		sleepFor(batch.LongJobTime) // its turn may follow the query's turn
+	}
 	require.True(f.t, mutation.isAdmitted.Load())
 }
 
@@ -195,9 +191,10 @@ func TestOverloadDelaysNewWorkThenRefusesItAndRecovers(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			subscribers := f.subscribeHerd(2 * int(busyTime/time.Millisecond))
 			f.commitToEach(subscribers)
+			sleepFor(50 * time.Millisecond)
 			mutation, waiting := f.startNewWork(), f.subscribe(newRequest("get", "a"))
-			sleepFor(busyTime - 100*time.Millisecond)
-			require.Zero(t, waiting.getLabel())
+			sleepFor(busyTime - 150*time.Millisecond)
+			require.NotZero(t, waiting.getLabel(), "first runs take turns with re-runs")
 			require.False(t, mutation.isAdmitted.Load())
 			_, err := f.Subscribe(newRequest("get", "b"), &recorder{t: t})
 			if require.Equal(t, busyTime > maxAdmissionDelay, err != nil); err != nil {
@@ -261,7 +258,7 @@ func (f *fixture) addSlowQuery(runTime time.Duration) {
 func TestBacklogOfOneCallerRefusesNoOther(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.addSlowQuery(60 * time.Millisecond)
-		heavy, refusalCount := &batch.Flow{IsNewWork: true}, 0
+		heavy, refusalCount := &batch.Flow{}, 0
 		for index := range 1000 {
 			request := newRequest("slow", strconv.Itoa(index))
 			request.Flow = heavy
@@ -300,7 +297,7 @@ func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 		for index := range 10 {
 			timestamp := f.write("a", strconv.Itoa(index))
 			for range 1000 {
-				f.pool.AddTo(&batch.Flow{IsNewWork: true}, batch.JobFunc(func(w *batch.Worker) {
+				f.pool.AddTo(batch.Route{Class: batch.Mutation}, batch.JobFunc(func(w *batch.Worker) {
 					if !w.IsOverdue() {
 						permit := w.AcquirePermit()
 						time.AfterFunc(200*time.Millisecond, func() { permit.Release(true) })
@@ -313,7 +310,7 @@ func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 	})
 }
 
-func TestSlowQueryIsThrottledButMeetsThePushDeadline(t *testing.T) {
+func TestSlowQueryCoalescesChangesAndMeetsThePushDeadline(t *testing.T) {
 	for _, runTime := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			f.addSlowQuery(runTime)
@@ -325,12 +322,12 @@ func TestSlowQueryIsThrottledButMeetsThePushDeadline(t *testing.T) {
 					require.GreaterOrEqual(t, r.getLabel(), timestamps[index-19])
 				}
 			}
-			require.InDelta(t, float64(10*time.Second/min(throttleFactor*runTime, runTime+maxThrottleDelay)), f.program["slow"].RunCount.Load(), 2)
+			require.InDelta(t, float64(10*time.Second/runTime), f.program["slow"].RunCount.Load(), 2)
 		})
 	}
 }
 
-func TestThrottlingDelaysNoNewSubscriber(t *testing.T) {
+func TestNewSubscriberOfASlowQueryNeedsNoRun(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.addSlowQuery(200 * time.Millisecond)
 		f.subscribe(newRequest("slow", "a"))
@@ -475,29 +472,8 @@ func TestFailedRunThatReadsNoClaimKeepsIdentitiesApart(t *testing.T) {
 	})
 }
 
-func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		for range largeCount - 1 {
-			_, err := f.Subscribe(newRequest("get", "a"), &recorder{t: t})
-			require.NoError(t, err)
-		}
-		r := f.subscribe(newRequest("get", "a"))
-		sleepFor(time.Second)
-		f.write("a", "first")
-		require.Equal(t, "first", r.getEvents()[1], "a single write is not delayed")
-		for index := range 100 {
-			f.commit("a", strconv.Itoa(index))
-			sleepFor(time.Millisecond)
-		}
-		sleepFor(throttleFactor * largeCount * pushCost)
-		events := r.getEvents()
-		require.LessOrEqual(t, len(events), 2+4)
-		require.Equal(t, "99", events[len(events)-1])
-	})
-}
-
-// A pass takes about 160 ms.
-func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
+// A pass takes about 160 ms of processor time.
+func TestWritesThatInvalidateVeryManyQueriesCoalesce(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const runTime = 40 * time.Microsecond
 		const period = largeCount * runTime
@@ -518,18 +494,18 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 			f.write("hot", strconv.Itoa(index))
 			sleepFor(period / 10)
 		}
-		sleepFor(maxThrottleDelay + period)
+		sleepFor(period)
 		for _, r := range herd {
 			events := r.getEvents()
 			require.Equal(t, "29", events[len(events)-1])
-			require.LessOrEqual(t, len(events), 2+3, "three passes")
+			require.LessOrEqual(t, len(events), 2+2*3+2, "two processors make six passes during the writes")
 		}
 	})
 }
 
-// Below minHerdSize the re-runs are in the flow of their commit, and otherwise in that of a herd.
+// Below batch.MinHerdSize the re-runs are in the flow of their commit, and otherwise in that of a herd.
 func TestCostlyRerunsOfOneCallerDelayNoOtherReaderOfTheRow(t *testing.T) {
-	for _, queryCount := range []int{minHerdSize / 2, 2 * minHerdSize} {
+	for _, queryCount := range []int{batch.MinHerdSize / 2, 2 * batch.MinHerdSize} {
 		runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
 			f.program["costly"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
 				value, err := call.Snapshot.Get([]byte("a"))

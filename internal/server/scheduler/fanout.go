@@ -55,9 +55,9 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 	// The query has its label, so monitorStaleness no longer sees how long it was pending.
 	label := labeled.label.Timestamp
 	lateTimer := s.host.AfterFunc(max(labeled.pendingSince+staleDelay-s.host.Now(), 0), func() { notifyUndelivered(recipients, label) })
-	flow := &batch.Flow{}
+	route := batch.Route{Class: batch.ChooseUpdateClass(len(recipients)), Cause: &s.deliveries}
 	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
-		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
+		s.pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 			s.deliverChunk(q, chunk, labeled)
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
 				lateTimer.Stop()

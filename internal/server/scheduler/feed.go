@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -38,13 +39,16 @@ type feedListener struct {
 	markedIDs []uint32
 	ready     []*query
 	marked    []markedQuery
+	// markCount is the number of queries that the commit at stamp has marked so far. A large commit spans several updates.
+	stamp     kv.Stamp
+	markCount int
 }
 
 // markedQuery is a query that the feed task schedules itself.
 type markedQuery struct {
 	*query
 	change
-	reason cause
+	class batch.Class
 }
 
 // ObserveIntents marks every matching query before it returns, and so before the frontier moves.
@@ -54,11 +58,10 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var stamp kv.Stamp
-	var reason cause
 	for index, ids := range l.index.MatchKeys(l.keys) {
-		if stamp != intents[index].Stamp {
-			stamp, reason = intents[index].Stamp, cause{}
+		stamp := intents[index].Stamp
+		if stamp != l.stamp {
+			l.stamp, l.markCount = stamp, 0
 		}
 		l.markedIDs = l.markedIDs[:0]
 		for _, id := range ids {
@@ -67,16 +70,17 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 				l.markedIDs = append(l.markedIDs, id)
 			}
 		}
-		if l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids)); len(ids) >= minHerdSize && len(l.markedIDs) > 0 {
-			l.scheduleHerd(l.chooseHerd(ids), change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
+		l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids))
+		l.markCount += len(l.markedIDs)
+		// All readers of the key count, or else those that did not read an earlier key of the commit would overtake the others.
+		class := batch.ChooseUpdateClass(max(l.markCount, len(ids)))
+		if class.IsHerd() && len(l.markedIDs) > 0 {
+			l.scheduleHerd(class, change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
 			continue
 		}
 		for _, id := range l.markedIDs {
-			if reason.flow == nil {
-				reason = newCause()
-			}
 			memory.Prefetch(l.queries[id])
-			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp: stamp, key: l.keys[index]}, reason})
+			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp: stamp, key: l.keys[index]}, class})
 		}
 	}
 	clear(l.keys)
@@ -87,7 +91,7 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 func (l *feedListener) FinishUpdate() {
 	for _, next := range l.marked {
 		next.mutex.Lock()
-		l.scheduleChange(next.query, next.change, next.reason)
+		l.scheduleChange(next.query, next.change, next.class)
 		next.mutex.Unlock()
 	}
 	clear(l.marked)
@@ -97,7 +101,7 @@ func (l *feedListener) FinishUpdate() {
 // ObserveReset marks the queries that read any of spans. One that replaces its read set meanwhile finds the
 // reset in the log.
 func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
-	reason, frontier, resolved := cause{&batch.Flow{MaxDelay: maxPassTime}, herdPass, true}, l.cache.GetFrontier(), stamp.Timestamp-1
+	class, frontier, resolved := batch.ChooseUpdateClass(math.MaxInt), l.cache.GetFrontier(), stamp.Timestamp-1
 	for _, span := range spans {
 		resolved = min(resolved, frontier.Get(span))
 	}
@@ -109,7 +113,7 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 			if label := q.current.label.Timestamp; label < stamp.Timestamp {
 				q.firstChangedAt = chooseEarlier(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
 			}
-			l.scheduleChange(q, change{stamp: stamp}, reason)
+			l.scheduleChange(q, change{stamp: stamp}, class)
 		}
 	})
 }
@@ -177,11 +181,10 @@ func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
 	deploys := *s.deploys.Load()
 	s.deploys.Store(new(append(slices.Clone(deploys[max(0, len(deploys)+1-maxDeployCount):]), deploy{s.catalogCheckedAt.Load() + 1, stamp})))
 	s.deployed.Store(new(stamp))
-	reason := cause{&batch.Flow{}, background, true}
 	for _, q := range s.queries {
 		if q != nil {
 			q.mutex.Lock()
-			s.raiseTarget(q, stamp, reason)
+			s.raiseTarget(q, stamp, batch.Background)
 			s.skipBackoff(q)
 			q.mutex.Unlock()
 		}

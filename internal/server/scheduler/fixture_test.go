@@ -161,7 +161,7 @@ func listValues(call *function.Call) (function.Outcome, error) {
 
 // newRequest returns the request of a new caller.
 func newRequest(name, key string) Request {
-	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), Flow: &batch.Flow{IsNewWork: true}}
+	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), Flow: &batch.Flow{}}
 }
 
 // commit writes alternating keys and values.

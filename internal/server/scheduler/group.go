@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
@@ -250,10 +251,9 @@ func (g *Group) startBarrier() bool {
 	for _, member := range g.members {
 		g.barrier = chooseNewer(g.barrier, member.latest.label)
 	}
-	reason := newCause()
 	for _, member := range g.members {
 		if member.chosen = member.latest; member.chosen.label.Timestamp < g.barrier.Timestamp {
-			g.scheduler.requireLabel(member.subscription, g.barrier, reason)
+			g.scheduler.requireLabel(member.subscription, g.barrier, batch.Update)
 		}
 	}
 	return true

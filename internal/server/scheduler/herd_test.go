@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,7 +14,6 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // hotRowLoad is queries that each read a few rows, and a commit in every period. A re-run takes 1 ms.
@@ -47,7 +45,6 @@ func (l hotRowLoad) measureDelays(t *testing.T) []time.Duration {
 			readKeys[index] = l.listReadKeys(index)
 			request := newRequest("rows", strings.Join(readKeys[index], " ")+" "+strconv.Itoa(index))
 			request.Flow = &callers[index%len(callers)]
-			request.Flow.IsNewWork = true
 			recorders = append(recorders, f.subscribe(request))
 		}
 		sleepFor(time.Second)
@@ -125,7 +122,7 @@ func TestHerdReadsARecentSnapshotBehindALaggingFrontier(t *testing.T) {
 	require.Less(t, slices.Max(load.measureDelays(t)), staleDelay)
 }
 
-func TestCheapCallersOfAHerdKeepTheirLevelUnderRepeatedWrites(t *testing.T) {
+func TestCallersWithSeveralQueriesOfAHerdNeedOnePass(t *testing.T) {
 	load := newSingleRowLoad()
 	load.queriesPerCaller = 10
 	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), passTime+writeGap)
@@ -143,12 +140,8 @@ func TestSmallHerdsDoNotStarveALargeOne(t *testing.T) {
 }
 
 // Both processors could re-run all queries in 1.2 s.
-func TestKnownIssueHerdOfCostlyCallersIsLateBesideOtherHotRows(t *testing.T) {
+func TestHerdOfCostlyCallersIsInTimeBesideOtherHotRows(t *testing.T) {
 	load := newMixedLoad(300, 10*time.Millisecond)
 	load.queriesPerCaller = 200
-	var violation error
-	if delay := slices.Max(load.measureDelays(t)); delay > pushDeadline {
-		violation = fmt.Errorf("a commit was pushed after %v", delay)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Less(t, slices.Max(load.measureDelays(t)), pushDeadline)
 }

@@ -14,7 +14,7 @@ const maxClaimSetCount = 4
 // profile is what the scheduler has learned about one function.
 type profile struct {
 	name           string
-	class          batch.Class
+	flow           batch.Flow
 	runCount       atomic.Uint64
 	runNanoseconds atomic.Int64
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by

@@ -364,7 +364,7 @@ func (r *recorder) requireLabelOrStale(timestamp kv.Timestamp) {
 func TestHerdBehindALateRunQueueIsStaleWithinTheDeadline(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		var readers []*recorder
-		for index := range minHerdSize {
+		for index := range batch.MinHerdSize {
 			f.commit("link"+strconv.Itoa(index), "->shared")
 			readers = append(readers, f.subscribe(newRequest("get", "link"+strconv.Itoa(index))))
 		}
@@ -449,7 +449,7 @@ func TestKnownIssueUncachedQueryWaitsUntilALostRegionIsDetected(t *testing.T) {
 // The frontier and the run queue each take a part of the time, which the sink must not be granted again.
 func TestTimeLeftForASinkCountsFromTheCommit(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		herd := f.subscribeHerd(2 * minHerdSize)
+		herd := f.subscribeHerd(2 * batch.MinHerdSize)
 		grouped := &recorder{t: t}
 		_, err := f.SubscribeGroup([]Request{newRequest("herd", "0"), newRequest("get", "a")}, grouped)
 		require.NoError(t, err)
@@ -467,7 +467,7 @@ func TestTimeLeftForASinkCountsFromTheCommit(t *testing.T) {
 
 // The value of the older commit arrives after the newer commit, and before its frontier is overdue.
 func TestOlderCommitThatArrivesSecondKeepsItsAge(t *testing.T) {
-	for queryCount, isSamePass := range map[int]bool{1: false, minHerdSize: false, minHerdSize + 1: true} {
+	for queryCount, isSamePass := range map[int]bool{1: false, batch.MinHerdSize: false, batch.MinHerdSize + 1: true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			const valueDelay = 1100 * time.Millisecond
 			f.program["both"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -79,7 +80,6 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 
 func (s *Scheduler) removeQuery(q *query) {
 	q.isRemoved.Store(true)
-	q.charged.endCharge(0)
 	if q.state == backingOff {
 		q.retryTimer.Stop()
 	}
@@ -100,23 +100,26 @@ func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
 	q.memberCount, q.intervalCount = memberCount, intervalCount
 }
 
-func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason cause) {
+func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, class batch.Class) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	u.query, u.isWaiting = q, false
 	q.members = append(q.members, u)
 	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
-	s.addWaiter(u, stamp, reason)
+	if q.state == queued && class.IsNewWork() { // a new subscriber waits neither for a herd nor for the backlog of another caller
+		s.pool.AddTo(batch.Route{Class: class, Cause: &q.profile.flow, Caller: u.request.Flow}, q)
+	}
+	s.addWaiter(u, stamp, class)
 	s.skipBackoff(q)
 }
 
-func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason cause) {
+func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, class batch.Class) {
 	u.requiredLabel = max(u.requiredLabel, stamp.Timestamp)
 	if !u.isWaiting {
 		u.isWaiting = true
 		u.query.waiting = append(u.query.waiting, u)
 	}
-	s.raiseTarget(u.query, stamp, reason)
+	s.raiseTarget(u.query, stamp, class)
 }
 
 func (s *Scheduler) removeMember(u *Subscription) {
@@ -151,6 +154,23 @@ func (q *query) chooseCaller() *Subscription {
 	return q.caller
 }
 
+// findPayer returns the caller that a refresh is charged to. A query that several callers share waits for none of them, and so
+// is a caller by itself, under their common parent if they have one.
+func (q *query) findPayer() (payer *batch.Flow) {
+	for _, u := range q.members {
+		switch flow := u.request.Flow; {
+		case u.query != q || flow == payer:
+		case payer == nil:
+			payer = flow
+		case payer.Parent != nil && payer.Parent == flow.Parent:
+			return &batch.Flow{Parent: payer.Parent}
+		default:
+			return nil
+		}
+	}
+	return payer
+}
+
 // regroupMembers handles a run for identity that read other claims than q.claimNames. It returns
 // the members whose claims are the same, to whom alone the result applies, and moves the others to
 // their own queries. If a query for the same claims exists, all members move and q is removed.
@@ -170,11 +190,11 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 		}
 		if destination != q {
 			s.resizeQuery(q, q.memberCount-1, q.intervalCount)
-			reason := q.cause
-			if reason.flow.IsNewWork { // and so perhaps the flow of another caller
-				reason = s.getFirstRunCause(u)
+			class := q.class
+			if class.IsNewWork() {
+				class = u.getFirstRunClass()
 			}
-			s.addMember(destination, u, chooseNewer(label, q.target), reason)
+			s.addMember(destination, u, chooseNewer(label, q.target), class)
 		}
 		if destination.key != q.key { // u has waited since then for the result that it still lacks
 			destination.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/fifo"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -174,7 +175,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	case q.current.label.Timestamp != label || q.isRemoved.Load():
 	case len(unresolved) == 0 && !isLate:
 		if q.needsBroadcast && q.state == idle {
-			s.raiseTarget(q, s.store.GetNewestStamp(), s.recovery)
+			s.raiseTarget(q, s.store.GetNewestStamp(), batch.Background)
 		}
 	case q.areMembersNotified:
 		recipients = q.waiting

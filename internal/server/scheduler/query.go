@@ -60,13 +60,6 @@ type query struct {
 	// In the state parked, these two and schedule.pinned belong to the holder of the list that the query is in.
 	unresolved cache.ReadSet // the spans not yet seen at pinned
 	parkTime   time.Duration
-
-	charged         callerSet // while it is queued for a run
-	level           int       // at which it was queued last; batch.MaxLevel in a flow without levels
-	herd            *herd     // the last one that the query was part of
-	slowRunCount    int       // consecutive runs above slowRunTime
-	throttleEndTime time.Duration
-	needsThrottling bool
 }
 
 func (q *query) needsRun() bool {

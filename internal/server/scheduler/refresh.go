@@ -32,7 +32,7 @@ type refresh struct {
 	needsRun        bool
 	claimNames      []string
 	isResolved      bool        // the frontiers of readSet have reached stamp
-	newerStamps     [3]kv.Stamp // preferred to stamp, in this order
+	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
 
 // RunJob refreshes the query, by running it or by relabeling its result.
@@ -40,19 +40,17 @@ func (q *query) RunJob(owner *batch.Worker) {
 	memory.Prefetch(q)
 	s := q.scheduler
 	w := s.getWorker(owner)
-	r, ok := s.beginRefresh(q, w)
+	r, ok := s.beginRefresh(q)
 	if !ok {
 		return
 	}
-	var processorTime time.Duration
-	defer func() { w.charged.endCharge(processorTime) }()
 	if unresolved := r.chooseStamp(s.cache.GetFrontier()); len(unresolved) > 0 {
 		s.awaitFrontier(&r, unresolved)
 		return
 	}
 	callee, arguments, err := s.resolveFunction(q.invocation, r.stamp)
 	if err != nil {
-		s.failRefresh(&r, err, nil, false)
+		s.failRefresh(&r, err, nil)
 		return
 	}
 	if !r.needsRun && callee.Version() == r.functionVersion {
@@ -78,7 +76,6 @@ func (q *query) RunJob(owner *batch.Worker) {
 	})
 	r.claimNames, w.running = w.running.claimNames, refresh{}
 	runTime := s.host.Now() - startTime
-	processorTime = runTime - w.blockedTime
 	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {
 		err = function.NewError(errorcode.LimitExceeded, "%s read from storage for %v, until its snapshot was no longer retained", q.profile.name, runTime.Round(time.Second))
 	}
@@ -88,28 +85,16 @@ func (q *query) RunJob(owner *batch.Worker) {
 		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
 		s.abortRun(&r, stalled.Span, outcome.ClaimsRead)
 	} else if err != nil {
-		s.failRefresh(&r, err, outcome.ClaimsRead, processorTime > slowRunTime)
+		s.failRefresh(&r, err, outcome.ClaimsRead)
 	} else {
 		s.publishRun(&r, w, &outcome, runTime)
 	}
 }
 
-func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
+func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.state != queued || q.isRemoved.Load() {
-		return refresh{}, false
-	}
-	if w.IsOverdue() && q.cause.flow != s.backlog.flow {
-		q.cause.flow = s.backlog.flow
-		s.pool.AddTo(q.cause.flow, q)
-		return refresh{}, false
-	}
-	if q.charged.getLevel() > q.level {
-		s.enqueueQuery(q)
-		return refresh{}, false
-	}
-	if !w.Enter(&q.profile.class) {
 		return refresh{}, false
 	}
 	q.prefetchInputs()
@@ -127,17 +112,12 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
-		newerStamps:     [3]kv.Stamp{chooseNewer(q.target, recent), {}, recent},
-	}
-	if q.herd != nil {
-		r.newerStamps[0] = chooseNewer(r.newerStamps[0], *q.herd.newest.Load())
-		r.newerStamps[1] = chooseNewer(recent, *q.herd.previous.Load())
+		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
 	if r.isProbe {
-		r.stamp, r.newerStamps = chooseNewer(r.stamp, recent), [3]kv.Stamp{}
+		r.stamp, r.newerStamps = chooseNewer(r.stamp, recent), [2]kv.Stamp{}
 	}
 	q.changedBeforeRun, q.nextChangedAt = q.cell.changedAt.Load(), 0
-	w.charged, q.charged = q.charged, callerSet{}
 	return r, true
 }
 
@@ -225,7 +205,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
 	}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.cause.isLowPriority, readSetBytes: readSetBytes}
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.class.IsHerd() || r.class == batch.Background, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
@@ -251,15 +231,11 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		q.lastChange = Change{Timestamp: r.stamp.Timestamp, IsDeploy: true}
 	}
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
-	q.recordRunTime(runTime, w.blockedTime)
-	now := s.host.Now()
-	if r.previous.result != nil {
-		q.chargeRerun(runTime-w.blockedTime, len(recipients), now)
-	}
+	q.recordRunTime(runTime)
 	q.mutex.Unlock()
 
 	if r.previous.result != nil {
-		s.metrics.rerunSeconds.Observe((now - r.pendingSince).Seconds())
+		s.metrics.rerunSeconds.Observe((s.host.Now() - r.pendingSince).Seconds())
 	}
 	s.fanOut(q, recipients, labeled, pending)
 }
@@ -278,14 +254,11 @@ func (r *refresh) adoptReadSet(readSet cache.ReadSet, hasResultChanged bool) boo
 	return needsRegistration
 }
 
-func (q *query) recordRunTime(runTime, blockedTime time.Duration) {
+func (q *query) recordRunTime(runTime time.Duration) {
 	q.runCount++
 	q.runTime += runTime
 	q.profile.runCount.Add(1)
 	q.profile.runNanoseconds.Add(int64(runTime))
-	if q.slowRunCount++; runTime-blockedTime <= slowRunTime {
-		q.slowRunCount = 0
-	}
 }
 
 // endRefresh makes q idle, or queues it again. missed is a commit above label that q was not
@@ -305,7 +278,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
-		s.scheduleChange(q, missed, newCause())
+		s.scheduleChange(q, missed, batch.Update)
 	}
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
 		q.target = chooseNewer(q.target, *deployed)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -41,11 +42,11 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 		}
 		invalid := f.subscribe(newResumedRequest("missing", ""))
 		for index := range 20 {
-			mutation := f.startNewWork()
+			mutation, previousCount := f.startNewWork(), countResults(resumed)
 			timestamp := f.write("a", strconv.Itoa(index))
 			require.GreaterOrEqual(t, existing.getLabel(), timestamp)
 			sleepFor(readDelay)
-			require.InDelta(t, (index+1)*windowSize, countResults(resumed), windowSize/4, "the window bounds the reads in progress")
+			require.InDelta(t, windowSize, countResults(resumed)-previousCount, windowSize/4, "the window bounds the reads in progress")
 			require.True(t, mutation.isAdmitted.Load())
 			if index == 9 {
 				resumed[len(resumed)-1].requireEvents("stale")
@@ -61,16 +62,13 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 	})
 }
 
-func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
+func TestResumedSubscriptionsTakeTurnsWithLateReruns(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.commitToEach(f.subscribeHerd(2400))
 		sleepFor(300 * time.Millisecond)
 		resumed := f.subscribe(newResumedRequest("get", "a"))
-		sleepFor(500 * time.Millisecond)
-		resumed.requireEvents()
-		sleepFor(700 * time.Millisecond)
+		sleepFor(batch.LongJobTime)
 		resumed.requireEvents("")
-		f.subscribe(newResumedRequest("get", "a")).requireEvents("")
 	})
 }
 
@@ -128,8 +126,7 @@ func checkResumeDeadline(t *testing.T, queryCount int) (violation error) {
 	return violation
 }
 
-// Resumes get half of the processors, so that they do not delay the existing subscriptions.
 func TestKnownIssueMassResumeMissesItsDeadline(t *testing.T) {
-	require.NoError(t, checkResumeDeadline(t, 3000))
-	knownissue.ExpectFailure(t, checkResumeDeadline(t, 8000))
+	require.NoError(t, checkResumeDeadline(t, 9000))
+	knownissue.ExpectFailure(t, checkResumeDeadline(t, 12_000))
 }

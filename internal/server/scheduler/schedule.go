@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -18,7 +19,6 @@ const (
 	parked                       // waiting for a frontier
 	queued                       // waiting for a worker
 	running                      // with a worker, until its result is delivered
-	throttled                    // waiting for throttleEndTime
 	backingOff                   // waiting to retry a failed refresh
 )
 
@@ -37,7 +37,9 @@ type schedule struct {
 	wasAborted   bool // since the last label, a run has read a span that was not resolved
 	isProbing    bool // the next run does not wait for the frontiers of the read set
 	failureCount int  // since the last label
-	cause        cause
+	// class is the most urgent class in which a refresh was requested. isServed means that a refresh has begun since.
+	class    batch.Class
+	isServed bool
 	// target is the stamp that the label has to reach. It is never below the label.
 	target kv.Stamp
 	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
@@ -51,25 +53,34 @@ type schedule struct {
 // attempt is what a schedule asks of one refresh.
 type attempt struct {
 	stamp      kv.Stamp
-	cause      cause
+	class      batch.Class
 	wasAborted bool
 	isProbe    bool // the run starts even if the frontiers of the read set have not reached stamp
 }
 
-// raiseTarget makes the label reach stamp. It reports whether the query needs a queue entry for m.cause. Of two entries,
+// raiseTarget makes the label reach stamp. It reports whether the query needs a queue entry in m.class. Of two entries,
 // the later finds nothing to do.
-func (m *schedule) raiseTarget(stamp kv.Stamp, reason cause, now time.Duration) bool {
+func (m *schedule) raiseTarget(stamp kv.Stamp, class batch.Class, now time.Duration) bool {
 	m.target = chooseNewer(m.target, stamp)
 	switch {
 	case m.state == idle:
-		m.cause, m.pendingSince = reason, now
+		m.class, m.isServed, m.pendingSince = class, false, now
 		m.restart()
 		return true
-	case reason.urgency > m.cause.urgency:
-		m.cause = reason
-		return m.state == queued
+	case m.isServed || class < m.class:
+		needsEntry := m.state == queued && class != m.class
+		m.class, m.isServed = class, false
+		return needsEntry
 	}
 	return false
+}
+
+// getQueueClass returns the class of the next queue entry.
+func (m *schedule) getQueueClass() batch.Class {
+	if m.isProbing {
+		return batch.Background
+	}
+	return m.class
 }
 
 // restart queues a refresh at the target.
@@ -77,8 +88,8 @@ func (m *schedule) restart() { m.state, m.pinned = queued, m.target }
 
 // begin requires the state queued.
 func (m *schedule) begin() attempt {
-	started := attempt{stamp: m.pinned, cause: m.cause, wasAborted: m.wasAborted, isProbe: m.isProbing}
-	m.state, m.isProbing, m.cause.urgency = running, false, served
+	started := attempt{stamp: m.pinned, class: m.class, wasAborted: m.wasAborted, isProbe: m.isProbing}
+	m.state, m.isProbing, m.isServed = running, false, true
 	return started
 }
 
@@ -87,7 +98,7 @@ func (m *schedule) park(interrupted attempt) {
 	if !interrupted.isProbe {
 		m.pinned, m.wasAborted = interrupted.stamp, interrupted.wasAborted
 	}
-	m.state, m.cause.urgency = parked, max(m.cause.urgency, interrupted.cause.urgency)
+	m.state, m.class, m.isServed = parked, min(m.class, interrupted.class), false
 }
 
 // requeue queues a refresh at the pinned stamp. isProbe means that the frontiers have not reached that stamp.
@@ -103,7 +114,7 @@ func (m *schedule) finish(label kv.Timestamp, hasWaitingMembers bool) {
 	if m.target.Timestamp > label || hasWaitingMembers {
 		m.restart()
 	} else {
-		m.state, m.cause = idle, cause{}
+		m.state = idle
 	}
 }
 

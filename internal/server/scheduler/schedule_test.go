@@ -6,35 +6,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
 func makeStamp(timestamp kv.Timestamp) kv.Stamp { return kv.Stamp{Timestamp: timestamp} }
 
-var commitCause, herdCause = cause{urgency: prompt}, cause{urgency: herdPass}
+var herdClass = batch.ChooseUpdateClass(batch.MinHerdSize)
 
 // startAttempt returns a schedule that runs for a commit at timestamp 10.
 func startAttempt(t *testing.T) (*schedule, attempt) {
 	m := &schedule{}
-	require.True(t, m.raiseTarget(makeStamp(10), commitCause, time.Second))
+	require.True(t, m.raiseTarget(makeStamp(10), batch.Update, time.Second))
 	return m, m.begin()
 }
 
 func TestScheduleCoalescesChangesUnlessTheyAreMoreUrgent(t *testing.T) {
 	var m schedule
-	require.True(t, m.raiseTarget(makeStamp(10), herdCause, time.Second))
-	require.False(t, m.raiseTarget(makeStamp(30), herdCause, 2*time.Second))
-	require.True(t, m.raiseTarget(makeStamp(20), commitCause, 3*time.Second))
-	require.False(t, m.raiseTarget(makeStamp(20), herdCause, 4*time.Second))
-	require.Equal(t, schedule{state: queued, cause: commitCause, target: makeStamp(30), pinned: makeStamp(10), pendingSince: time.Second}, m)
+	require.True(t, m.raiseTarget(makeStamp(10), herdClass, time.Second))
+	require.False(t, m.raiseTarget(makeStamp(30), herdClass, 2*time.Second))
+	require.True(t, m.raiseTarget(makeStamp(20), batch.Update, 3*time.Second))
+	require.False(t, m.raiseTarget(makeStamp(20), herdClass, 4*time.Second))
+	require.Equal(t, schedule{state: queued, class: batch.Update, target: makeStamp(30), pinned: makeStamp(10), pendingSince: time.Second}, m)
 }
 
 func TestScheduleRunsAgainForAChangeDuringARun(t *testing.T) {
 	m, _ := startAttempt(t)
-	require.False(t, m.raiseTarget(makeStamp(20), herdCause, 2*time.Second))
+	require.False(t, m.raiseTarget(makeStamp(20), herdClass, 2*time.Second))
 	m.finish(10, false)
 	require.Equal(t, queued, m.state)
-	require.Equal(t, attempt{stamp: makeStamp(20), cause: herdCause}, m.begin())
+	require.Equal(t, attempt{stamp: makeStamp(20), class: herdClass}, m.begin())
 	m.finish(20, false)
 	require.Equal(t, idle, m.state)
 }
@@ -45,7 +46,7 @@ func TestScheduleNeverPinsAStampBelowTheLabel(t *testing.T) {
 	m.finish(50, true)
 	require.Equal(t, makeStamp(50), m.begin().stamp)
 	m.finish(50, false)
-	m.raiseTarget(makeStamp(40), commitCause, time.Second)
+	m.raiseTarget(makeStamp(40), batch.Update, time.Second)
 	require.Equal(t, makeStamp(50), m.begin().stamp)
 }
 
@@ -53,7 +54,7 @@ func TestParkedScheduleKeepsItsStampThroughWritesAndProbes(t *testing.T) {
 	m, aborted := startAttempt(t)
 	aborted.stamp, aborted.wasAborted = makeStamp(15), true
 	m.park(aborted)
-	require.False(t, m.raiseTarget(makeStamp(20), herdCause, 2*time.Second))
+	require.False(t, m.raiseTarget(makeStamp(20), herdClass, 2*time.Second))
 
 	m.requeue(true)
 	probe := m.begin()
@@ -79,7 +80,7 @@ func TestScheduleBacksOffExponentiallyUntilALabel(t *testing.T) {
 
 func TestScheduleRetriesAtOnceForAMemberThatTheFailureDoesNotAnswer(t *testing.T) {
 	m, _ := startAttempt(t)
-	m.raiseTarget(makeStamp(20), commitCause, time.Second)
+	m.raiseTarget(makeStamp(20), batch.Update, time.Second)
 	m.minBackoffTimestamp = 20
 	m.fail(10)
 	require.Equal(t, queued, m.state)

@@ -55,11 +55,10 @@ type Scheduler struct {
 
 	metrics metrics
 	pool    *batch.Pool
-	// backlog takes the first runs of resumed subscriptions, and those that have waited too long in their caller's flow, so
-	// that they get one share together. recovery does the same for what the end of an outage or a parked query needs.
-	backlog, recovery cause
-	registrar         registrar
-	isStalled         func(kv.Span) bool // cache.IsStalled, bound once
+	// defaultCaller stands for a nil Request.Flow, and deliveries is the cause of the jobs that only call sinks.
+	defaultCaller, deliveries batch.Flow
+	registrar                 registrar
+	isStalled                 func(kv.Span) bool // cache.IsStalled, bound once
 
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
@@ -85,6 +84,7 @@ type Scheduler struct {
 	cells                     queryCells
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
+	herdPasses                map[batch.Class]*herdPass
 	barrierRuns               map[barrierRunKey]*barrierRun
 	profiles                  map[string]*profile // by function name
 	subscriptionCount         int
@@ -106,8 +106,7 @@ func New(config Config) *Scheduler {
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		startTime:    config.Host.Now(),
 		pool:         config.Pool,
-		backlog:      cause{flow: &batch.Flow{IsNewWork: true}, urgency: background},
-		recovery:     cause{flow: &batch.Flow{}, urgency: background},
+		herdPasses:   map[batch.Class]*herdPass{},
 		index:        interval.New(),
 		queriesByKey: map[string]*query{},
 		barrierRuns:  map[barrierRunKey]*barrierRun{},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -138,7 +139,7 @@ func (s *Scheduler) GetDelays() Delays {
 	return Delays{
 		Feed:     s.measureAge(frontier.Get(kv.Span{Start: kv.MaxKey})), // no region or transaction has that key
 		Frontier: s.measureAge(frontier.GetMinimum()),
-		Resume:   s.pool.GetAdmission(s.backlog.flow).Delay,
+		Resume:   s.pool.GetClassDelay(batch.Resume),
 	}
 }
 

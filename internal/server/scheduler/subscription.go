@@ -20,7 +20,7 @@ type Request struct {
 	IsAdmin   bool // permits internal functions
 	// IsResumed means that the caller has had a label, so that overload delays the request instead of refusing it.
 	IsResumed bool
-	// Flow is the caller's, and holds new work. The callers without one share a flow.
+	// Flow is the caller's, and pays for its runs. The callers without one share a flow.
 	Flow *batch.Flow
 }
 

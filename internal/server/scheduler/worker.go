@@ -3,10 +3,8 @@ package scheduler
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/readset/readset/internal/base/batch"
-	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -15,21 +13,18 @@ import (
 type worker struct {
 	running refresh // a copy of the refresh whose function runs, or zero
 	*batch.Worker
-	host     host.Host
 	snapshot *cache.Snapshot
 	call     function.Call
 
 	// Of the current run:
-	charged     callerSet
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
-	blockedTime time.Duration
 }
 
 func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
 	w, isFound := owner.Scratch.(*worker)
 	if !isFound {
-		w = &worker{Worker: owner, host: s.host, snapshot: s.cache.NewSnapshot()}
+		w = &worker{Worker: owner, snapshot: s.cache.NewSnapshot()}
 		owner.Scratch = w
 	}
 	return w
@@ -40,20 +35,13 @@ func (w *worker) BeginBlocking() {
 	if w.needsPermit {
 		w.permit, w.needsPermit = w.AcquirePermit(), false
 	}
-	w.blockedTime -= w.host.Now()
 	w.Worker.BeginBlocking()
-}
-
-// EndBlocking implements cache.Blocker.
-func (w *worker) EndBlocking() {
-	w.Worker.EndBlocking()
-	w.blockedTime += w.host.Now()
 }
 
 // runFunction leaves the read set in w.snapshot.
 func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
-	w.needsPermit, w.permit, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Permit{}, 0
+	w.needsPermit, w.permit = options.IsQuery && options.Previous == nil, batch.Permit{}
 	w.snapshot.Begin(options)
 	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, Coroutine: &w.Coroutine}
 	outcome, err := callee.Run(&w.call)

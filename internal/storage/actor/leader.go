@@ -327,7 +327,7 @@ func (l *leader) GetReader() engine.Reader { return l.disk.Flush() }
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()
-	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
+	l.table.ReadPool.AddTo(batch.Route{Class: batch.Continuation, Cause: &l.readFlow}, batch.JobFunc(func(*batch.Worker) {
 		if err := scan(reader); err != nil {
 			l.table.Fail(err)
 		} else {

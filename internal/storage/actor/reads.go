@@ -216,7 +216,7 @@ type ignoredLock struct {
 func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) (*wire.Message, error)) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	read.isDone = true
-	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
+	l.table.ReadPool.AddTo(batch.Route{Class: batch.Continuation, Cause: &l.readFlow}, batch.JobFunc(func(*batch.Worker) {
 		answer, err := readAnswer(reader)
 		switch l.activeReads.remove(read.to); {
 		case err != nil:

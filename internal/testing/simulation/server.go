@@ -64,7 +64,7 @@ func (s *server) start() {
 // getFlow returns the flow that the gateway of the current process would give a client.
 func (s *server) getFlow(clientID int) *batch.Flow {
 	if s.flows[clientID] == nil {
-		s.flows[clientID] = &batch.Flow{IsNewWork: true}
+		s.flows[clientID] = &batch.Flow{}
 	}
 	return s.flows[clientID]
 }

@@ -1,0 +1,128 @@
+package batch
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// MaxWaitTime is how long a mutation waits for admission. It outlasts a failover and the burst after it, and leaves a second
+	// of the 3 s that a mutation may take during a failover. The job then runs regardless, and must refuse itself.
+	MaxWaitTime = 2 * time.Second
+	// maxUpdateDelay is the delay of updates above which no mutation starts. A mutation causes many times its own cost in
+	// re-runs and writes, so its turns alone would admit more than the processors can push.
+	maxUpdateDelay = 25 * time.Millisecond
+)
+
+// expiringJob refers to a job of the class Mutation, which may have started.
+type expiringJob struct {
+	leaf   *queue
+	number uint64
+}
+
+// findOverdueLeaf returns the leaf whose first job is a mutation that has waited for MaxWaitTime, or nil.
+func (p *Pool) findOverdueLeaf(now time.Duration) *queue {
+	for ; p.expiring.GetLength() > 0; p.expiring.Pop() {
+		oldest := p.expiring.GetFirst()
+		if oldest.leaf.jobs.GetLength() == 0 || oldest.leaf.jobs.GetFirst().number != oldest.number {
+			continue
+		}
+		if oldest.leaf.getJobDelay(now) < MaxWaitTime {
+			break
+		}
+		return oldest.leaf
+	}
+	return nil
+}
+
+// isAdmitted takes a node above the level of causes.
+func (p *Pool) isAdmitted(q *queue, now time.Duration) bool {
+	switch q {
+	case &p.newWork:
+		return len(p.busy) < maxWorkerCount/2 && p.window.hasCapacity(now)
+	case &p.classes[Mutation]:
+		return p.getUpdateDelay(now) <= maxUpdateDelay
+	}
+	return true
+}
+
+// chooseJob returns the leaf whose first job may start now, or nil.
+func (p *Pool) chooseJob(now time.Duration) *queue {
+	if p.isClosed {
+		return nil
+	}
+	if leaf := p.findOverdueLeaf(now); leaf != nil {
+		return leaf
+	}
+	for _, q := range [...]*queue{&p.classes[Mutation], &p.newWork} {
+		if q.current != nil && q.next == nil && p.isAdmitted(q, now) {
+			q.link(now)
+		}
+	}
+	return p.chooseLeaf(&p.root, now)
+}
+
+// getClassDelay leaves out slow causes, which wait for their cap and not for processors.
+func (p *Pool) getClassDelay(class Class, now time.Duration) time.Duration {
+	first := p.classes[class].current
+	if first == nil {
+		return p.classes[class].getJobDelay(now)
+	}
+	var delay time.Duration
+	for cause := first; ; cause = cause.next {
+		if !cause.flow.isSlow(now) {
+			delay = max(delay, cause.getTurnDelay(now))
+		}
+		if cause.next == first {
+			return delay
+		}
+	}
+}
+
+func (p *Pool) getUpdateDelay(now time.Duration) time.Duration {
+	return max(p.getClassDelay(prompt, now), p.getClassDelay(Update, now))
+}
+
+// GetDelay returns how long a write to a socket, or the re-run of a caller without a backlog, waits for a worker.
+func (p *Pool) GetDelay() time.Duration { return p.GetClassDelay(prompt, Update) }
+
+// GetClassDelay returns the longest time for which a caller without a backlog waits in any of classes.
+func (p *Pool) GetClassDelay(classes ...Class) (delay time.Duration) {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, class := range classes {
+		delay = max(delay, p.getClassDelay(class, now))
+	}
+	return delay
+}
+
+// GetRouteDelay returns how long the first job of route has waited, or how long its caller would wait for a turn.
+func (p *Pool) GetRouteDelay(route Route) time.Duration {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	parent := p.classes[route.Class].findChild(cmp.Or(route.Cause, &p.otherCauses))
+	delay := parent.getTurnDelay(now)
+	if route.Caller != nil && route.Caller.Parent != nil {
+		parent = parent.findChild(route.Caller.Parent)
+	}
+	return max(delay, parent.getTurnDelay(now), parent.findChild(route.Caller).getJobDelay(now))
+}
+
+// Admission is the state of a Pool's new work.
+type Admission struct {
+	WindowSize int
+	// Delay is how long the new work of a caller without a backlog waits.
+	Delay time.Duration
+}
+
+// GetAdmission returns the state of new work.
+func (p *Pool) GetAdmission() Admission {
+	delay := p.GetClassDelay(Mutation, FirstRun, Resume)
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.window.advance(now)
+	return Admission{p.window.getSize(), delay}
+}
