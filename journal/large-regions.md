@@ -42,6 +42,17 @@ then repeats 2 s instead of 16 s.
 
 The span of an intent is cut at buckets, so a large transaction holds and resets no more keys than before.
 
+## Reads outside the actor
+
+Each commit looked up its request record, and each insert its key, on the actor. Without the page cache that raised the p99 4.5 times, and a large region has more commits to delay. The lookup now runs
+before the part takes its locks, and the state marks it as outdated if it writes one of its keys meanwhile. Reading under the locks needs no marks, but lengthens the locks, and makes a duplicate wait for
+them before it hears that it has committed.
+
+During the lookup, a transaction may be a copy of a transaction that has committed. The randomized test of `txn` found a late resolve that answered such a copy with `ABORTED`. No refusal is final in that phase either.
+
+Three paired runs of `dispatch --scale 0.02` on two busy cores used 0.62, 0.49 and 0.54 storage cores with the change, and 0.57, 0.58 and 0.48 without. The actor still reads the disk for a follower that needs
+old log entries, and for the outcomes of a split or an export.
+
 ## Placement by bytes
 
 One weight for count, writes and bytes lets empty regions make up for bytes. So regions of 64 MiB or more are balanced by bytes alone, and the others around them. In the planner's model, with 15 large replicas a store:
@@ -52,3 +63,5 @@ One weight for count, writes and bytes lets empty regions make up for bytes. So 
 | Then moves of single replicas | 1.07, with 6.2 peers a store |
 
 With 4 to 12 stores the result is 1.04 to 1.08. Hot regions are still placed by their writes only.
+
+Only a leader sends snapshots, at a limited rate. With few regions of uneven sizes one node had most of a repair to send, so placement first moves leaderships until the backlogs are even.

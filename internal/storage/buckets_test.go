@@ -106,3 +106,20 @@ func TestRegionsStaySmallBelowTheirClusterVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowReadOfOneInsertDelaysNoOtherCommitOfItsRegion(t *testing.T) {
+	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
+		slowKey := kv.Span{Start: []byte(rowKeys[0])}
+		c.nodes[0].engine.slowSpan, c.nodes[0].engine.stepTime = mvcc.GetEngineSpan(slowKey), 500*time.Millisecond
+		insert := c.newTransaction("v", rowKeys[0])
+		insert.AbsentKeys = [][]byte{slowKey.Start}
+		var insertError error
+		c.host.Go(func() { _, insertError = c.client.Commit(insert, timeout) })
+		c.sleep(50 * time.Millisecond)
+		startTime := c.host.Now()
+		c.write("v", "a")
+		require.Less(t, c.host.Now()-startTime, 50*time.Millisecond)
+		c.sleep(time.Second)
+		require.ErrorIs(t, insertError, kv.ErrKeyExists)
+	})
+}

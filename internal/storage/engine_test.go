@@ -16,6 +16,8 @@ type testEngine struct {
 	// Each move of an iterator to a key of slowSpan takes stepTime, and none ends before stallEndTime.
 	slowSpan               kv.Span
 	stepTime, stallEndTime time.Duration
+	// stallsWrites makes a write to slowSpan wait for stallEndTime too.
+	stallsWrites bool
 	// setTime is what a batch takes for each pair, and ingestTime what an ingestion takes.
 	setTime, ingestTime time.Duration
 	// beforeRead precedes each new iterator, and beforeWrite each batch, ingestion, sync and change of the log.
@@ -101,6 +103,9 @@ type testBatch struct {
 }
 
 func (b *testBatch) Set(key, value []byte) {
+	if e := b.engine; e.stallsWrites && e.slowSpan.Contains(key) {
+		e.sleep(e.stallEndTime - e.host.Now())
+	}
 	b.setCount++
 	b.Batch.Set(key, value)
 }

@@ -165,6 +165,11 @@ func TestStalledDiskReadDelaysNoOtherRegion(t *testing.T) {
 	for name, call := range map[string]func(c *testCluster, key string){
 		"outside the region's actor": func(c *testCluster, key string) { require.Equal(c.t, "v", c.read(key)) },
 		"on the region's actor": func(c *testCluster, key string) {
+			c.nodes[0].engine.stallsWrites = true
+			c.writeThroughFaults(model{}, "v", key)
+			require.Equal(c.t, "v", c.read(key))
+		},
+		"for an insert": func(c *testCluster, key string) {
 			transaction := c.newTransaction("other", key)
 			transaction.Requests, transaction.AbsentKeys = nil, [][]byte{[]byte(key)}
 			_, err := c.client.Commit(transaction, timeout)

@@ -321,9 +321,6 @@ func (l *leader) AskParticipant(participant *format.Participant, query *wire.Que
 	}
 }
 
-// GetReader implements txn.Leader.
-func (l *leader) GetReader() engine.Reader { return l.disk.Flush() }
-
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()

@@ -256,7 +256,7 @@ func (m *regionModel) checkRows(t *rapid.T, r *modelReplica, span kv.Span) {
 			results, err := mvcc.ReadAll(r.disk.Flush(), timestamp, []kv.ReadRange{{Span: kv.Span{Start: key}}}, 1<<20)
 			require.NoError(t, err)
 			hasRow := len(results[0].Pairs) > 0 && string(results[0].Pairs[0].Value) == fmt.Sprint(part.Id.Nonce)
-			record := r.FindRequest(part.Records[0])
+			record := FindRequest(r.disk.Flush(), part.Records[0])
 			if hasRow != isWritten || (record.GetTimestamp() == timestamp) != isWritten || isWritten && r.Applied.MaxCommitTimestamp < timestamp ||
 				historyCount > 1 || r.History.IsComplete(timestamp-1) && (historyCount == 1) != isWritten {
 				t.Fatalf("part %v: isWritten %v, but hasRow %v, record %v, historyCount %d", part, isWritten, hasRow, record, historyCount)

@@ -14,13 +14,15 @@ import (
 	"github.com/readset/readset/internal/storage/keys"
 )
 
-// FindRequest returns what an earlier attempt of the request stored, or nil. A new request is often later than
-// every record, which spares the disk read.
-func (s *State) FindRequest(record *format.RequestRecord) *wire.CommittedRequest {
-	stored := &format.StoredRequest{}
-	if record.TimeMillis > s.Applied.MaxRequestMillis || !s.disk.Load(keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash), stored) {
+// FindRequest returns what an earlier attempt of the request stored, or nil.
+func FindRequest(reader engine.Reader, record *format.RequestRecord) *wire.CommittedRequest {
+	key, stored := keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash), &format.StoredRequest{}
+	value, err := reader.Get(key)
+	disk.Check(err)
+	if value == nil {
 		return nil
 	}
+	disk.Decode(key, value, stored)
 	return &wire.CommittedRequest{Hash: record.Hash, TimeMillis: record.TimeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply}
 }
 
@@ -36,6 +38,7 @@ func (s *State) mayBeUnrecorded(record *format.RequestRecord, snapshotTimestamp 
 func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestamp) {
 	key := keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash)
 	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
+	s.outdateLookups(record.Hash)
 	s.countWrite(record.RoutingKey, len(key)+s.disk.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
 	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
 }

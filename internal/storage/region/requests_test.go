@@ -32,7 +32,7 @@ func TestRecordsAreFoundInAStoreWithoutMaxRequestMillis(t *testing.T) {
 
 	state = Load(state.disk, testRegionID)
 	for _, record := range records {
-		require.NotNil(t, state.FindRequest(record), "%v", record)
+		require.NotNil(t, FindRequest(state.disk.Flush(), record), "%v", record)
 	}
 	require.EqualValues(t, 40, state.Applied.MaxRequestMillis)
 	require.EqualValues(t, 40, state.Applied.MaxLegacyRequestMillis)
@@ -42,7 +42,7 @@ func TestRecordTakesTheTimestampOfItsOwnRequest(t *testing.T) {
 	state, batched, restored := newState(), newRecord("c", 1), newRecord("c", 2)
 	batched.TimestampOffset, restored.RestoredTimestamp = 3, 7
 	require.Nil(t, state.ApplyPrepare(&format.Prepare{Timestamp: 100, Records: []*format.RequestRecord{batched, restored}}))
-	require.Equal(t, []kv.Timestamp{97, 7}, []kv.Timestamp{state.FindRequest(batched).Timestamp, state.FindRequest(restored).Timestamp})
+	require.Equal(t, []kv.Timestamp{97, 7}, []kv.Timestamp{FindRequest(state.disk.Flush(), batched).Timestamp, FindRequest(state.disk.Flush(), restored).Timestamp})
 }
 
 // Some routing keys are prefixes of others, and two belong to the neighboring regions.
@@ -81,7 +81,7 @@ func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 		}
 		for hash, record := range records {
 			isExpired := state.Region.GetSpan().Contains(record.RoutingKey) && record.TimeMillis < floor
-			require.Equal(t, isExpired, state.FindRequest(record) == nil, "%q", hash)
+			require.Equal(t, isExpired, FindRequest(state.disk.Flush(), record) == nil, "%q", hash)
 		}
 	})
 }

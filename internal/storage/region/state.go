@@ -43,6 +43,7 @@ type State struct {
 	outcomes outcomeTable
 	History  *history.History
 	Load     LoadSample
+	lookups  map[string][]*Lookup // of a leader, by watched key
 
 	hasUnsavedRegionState bool
 	obsoleteKeys          [][]byte // for the next checkpoint to delete

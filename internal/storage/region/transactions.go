@@ -199,6 +199,7 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 	commit := history.Commit{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes}
 	for write := range commit.Writes.All() {
 		mvcc.Put(s.disk, write, timestamp)
+		s.outdateLookups(write.Key)
 		s.countWrite(write.Key, len(write.Key)+cmp.Or(len(write.Value), deleteWeight))
 		if commit.LastKey = write.Key; commit.FirstKey == nil {
 			commit.FirstKey = write.Key

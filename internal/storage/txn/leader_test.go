@@ -132,6 +132,15 @@ func (l *testLeader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	})
 }
 
+func (l *testLeader) finishScans() {
+	for len(l.scans) > 0 {
+		scan := l.scans[0]
+		l.scans = l.scans[1:]
+		scan()
+		l.resumeAllWaiters()
+	}
+}
+
 func (l *testLeader) resumeAllWaiters() {
 	for hasResumed := true; hasResumed; {
 		hasResumed = l.ResumeWaiters()

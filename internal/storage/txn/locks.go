@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/region"
 )
 
 // lock is the claim of one part of a transaction, or of a reservation, on a region's keys. Until it is held it
@@ -20,8 +21,9 @@ type lock struct {
 	writes  [][]byte        // exclusive, as are the hashes of the prepare's records
 	// absentKeys are to be validated along with reads.
 	absentKeys kv.PackedSpans
-	serial     uint64 // 0 while it is not in the table
-	rangeIndex int    // in lockTable.rangeLocks
+	lookup     *region.Lookup // of absentKeys and the prepare's records, until they are validated
+	serial     uint64         // 0 while it is not in the table
+	rangeIndex int            // in lockTable.rangeLocks
 	isHeld     bool
 	// waiters are called when it is released, or its transaction gets a timestamp.
 	waiters []func()

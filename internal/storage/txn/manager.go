@@ -49,9 +49,7 @@ type Leader interface {
 	CancelGrant(kv.TransactionID)
 	// AskParticipant sends a recovery query to the stores of participant, or else to all.
 	AskParticipant(participant *format.Participant, query *wire.QueryTransaction, isBroadcast bool)
-	// GetReader returns the engine, with all the region's writes.
-	GetReader() engine.Reader
-	// StartScan calls scan beside the region's other work.
+	// StartScan calls scan beside the region's other work, with an engine that has all the region's writes so far.
 	StartScan(scan func(engine.Reader) error, onDone func())
 }
 
@@ -121,6 +119,8 @@ type transaction struct {
 	// lockedCount parts are held. loggedCount have been proposed in this phase, and appliedCount applied.
 	lockedCount, loggedCount, appliedCount int
 	isWaiting                              bool // for a lock, a split or a scan
+	// isLookingUp is set while its request records are read. It may then be a copy of a transaction that has committed.
+	isLookingUp bool
 	// lowerBound is below the commit timestamp.
 	lowerBound          kv.Timestamp
 	commitTimestamp     kv.Timestamp // once it is known
@@ -178,6 +178,7 @@ func (m *Manager) wakeWaiters(l *lock) {
 
 func (m *Manager) releaseLock(l *lock) {
 	if l != nil {
+		m.endLookup(l)
 		m.locks.remove(l)
 		m.wakeWaiters(l)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/history"
@@ -179,6 +178,9 @@ func (m *Manager) startWait(t *transaction) (resume func()) {
 }
 
 func (m *Manager) tryLock(t *transaction, part *lock) {
+	if !m.updateLookup(t, part) {
+		return
+	}
 	var holder *lock
 	mustDie := false
 	m.locks.visitConflicts(part, func(other *lock) bool {
@@ -226,16 +228,35 @@ func (m *Manager) hasExpiredRequest(t *transaction, part *lock) bool {
 
 // findDuplicates ignores the records that a restore has expired or is replacing. A server that ran before it may have refused
 // a request that the backup has as committed.
-func (m *Manager) findDuplicates(part *lock) (duplicates []*wire.CommittedRequest) {
-	for _, record := range part.prepare.Records {
-		if record.RestoredTimestamp != 0 || record.TimeMillis < m.State.Floors.GetRequestMillis() {
-			continue
-		}
-		if committed := m.State.FindRequest(record); committed != nil {
-			duplicates = append(duplicates, committed)
-		}
+func (m *Manager) findDuplicates(part *lock) []*wire.CommittedRequest {
+	return slices.DeleteFunc(slices.Clone(part.lookup.Duplicates), func(committed *wire.CommittedRequest) bool {
+		return committed.TimeMillis < m.State.Floors.GetRequestMillis()
+	})
+}
+
+// updateLookup reports whether part.lookup is current. Otherwise t waits for a read of the disk, without the locks of part.
+func (m *Manager) updateLookup(t *transaction, part *lock) bool {
+	if part.lookup != nil && !part.lookup.IsOutdated {
+		return true
 	}
-	return duplicates
+	m.endLookup(part)
+	part.lookup = m.State.StartLookup(part.prepare.Records, part.absentKeys)
+	if part.lookup.NeedsRead() {
+		resume := m.startWait(t)
+		t.isLookingUp = true
+		m.Leader.StartScan(part.lookup.Read, func() {
+			t.isLookingUp = false
+			resume()
+		})
+	}
+	return !part.lookup.NeedsRead()
+}
+
+func (m *Manager) endLookup(part *lock) {
+	if part.lookup != nil {
+		m.State.EndLookup(part.lookup)
+		part.lookup = nil
+	}
 }
 
 // validate checks a part that has its locks. Recent commits usually decide that; a scan may take long, so it runs
@@ -245,12 +266,8 @@ func (m *Manager) validate(t *transaction, part *lock) {
 	if len(part.reads) > 0 {
 		isStale, isKnown = m.State.History.FindWriteAfter(snapshotTimestamp, part.reads, writesPerSeek*len(part.reads))
 	}
-	hasKey := false
-	if len(part.absentKeys) > 0 && !isStale {
-		var err error
-		hasKey, err = mvcc.HasValue(m.Leader.GetReader(), part.absentKeys)
-		disk.Check(err)
-	}
+	hasKey := part.lookup.HasValue
+	m.endLookup(part)
 	finish := func() {
 		switch {
 		case t.phase != phaseLocking:
@@ -393,10 +410,10 @@ func (m *Manager) endWithAnswer(t *transaction, answer *wire.Message) {
 // refuse ends a transaction that can no longer be prepared.
 func (m *Manager) refuse(t *transaction, failure *wire.Failure) {
 	if t.request != nil {
-		// A copy of a transaction that committed alone leaves only its records, which may have expired or moved with
-		// a split.
+		// A copy of a transaction that committed alone leaves only its records, which may have expired, have moved with
+		// a split, or be unread.
 		isLost := func(record *wire.RequestRecord) bool {
-			return !m.State.Region.GetSpan().Contains(record.RoutingKey) || record.TimeMillis < m.State.Floors.GetRequestMillis()
+			return t.isLookingUp || !m.State.Region.GetSpan().Contains(record.RoutingKey) || record.TimeMillis < m.State.Floors.GetRequestMillis()
 		}
 		failure.IsFinal = !t.commitsAlone() || !slices.ContainsFunc(t.request.Records, isLost)
 		m.Metrics.RefusalCount.WithLabelValues(failure.Code.String()).Inc()

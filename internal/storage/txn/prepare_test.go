@@ -45,6 +45,7 @@ func TestCommittedRequestIsReportedBeforeAnyRefusal(t *testing.T) {
 	l.hasQuorum = false
 	retry := newPrepare(6, withWrites("b", "x"), withRead("b", ""), withRecord(2), withRecord(1))
 	l.send(first, retry)
+	l.finishScans()
 	for _, prepare := range []*wire.Prepare{first, waiting, retry} {
 		state := l.takeAnswer(prepare).GetTransactionState()
 		require.Equal(t, wire.TransactionState_DUPLICATE, state.GetState())
@@ -121,10 +122,31 @@ func TestAbsentKeysMustHaveNoValue(t *testing.T) {
 		insert := newPrepare(uint64(3+index), withWrites(key))
 		insert.AbsentKeys = kv.PackedSpans(nil).Append(kv.Span{Start: []byte(key)})
 		l.send(insert)
+		l.finishScans()
 		if require.Equal(t, key == "d", l.findGrantRequest(insert) == nil); key == "d" {
 			l.requireFailure(insert, wire.Failure_KEY_EXISTS, true)
 		}
 	}
+}
+
+func TestInsertThatWaitedForALockSeesTheValueOfItsHolder(t *testing.T) {
+	l, holder, insert := newLeftLeader(t), newPrepare(5, withWrites("c")), newPrepare(4, withWrites("c"))
+	insert.AbsentKeys = kv.PackedSpans(nil).Append(kv.Span{Start: []byte("c")})
+	l.send(holder, insert)
+	l.finishScans()
+	l.grant(holder, 200)
+	l.applyAll()
+	l.finishScans()
+	l.requireFailure(insert, wire.Failure_KEY_EXISTS, true)
+}
+
+func TestCopyOfACommitIsNotRefusedFinallyBeforeItsRecordIsRead(t *testing.T) {
+	l, prepare := newLeftLeader(t), newPrepare(1, withWrites("b"), withRecord(1))
+	l.prepare(200, prepare)
+	l.send(prepare)
+	l.resolve(prepare, 200)
+	l.advanceTime(testTimeout)
+	l.requireFailure(prepare, wire.Failure_CONFLICT, false)
 }
 
 func TestMalformedPrepareIsRefused(t *testing.T) {

@@ -39,6 +39,7 @@ func (m *Manager) ReceiveResolve(resolve *wire.Resolve) {
 	case t == nil && timestamp == 0 && m.answers[id] == nil: // it may have overtaken the prepare
 		m.answers[id] = aborted
 	case t == nil || t.phase == phaseResolving || t.phase == phaseProposed && t.commitsAlone():
+	case t.isLookingUp && timestamp != 0:
 	case t.phase < phaseProposed:
 		m.endWithAnswer(t, aborted)
 	case timestamp == 0:

@@ -199,8 +199,8 @@ func runLeadershipOnSlowDisk(w *world) {
 	l.b.engine.SetSyncDelay(w.config.syncDelay)
 }
 
-// runStalledActor blocks the leader of the request records in a read of its disk, where it cannot hand over. Its node can
-// then finish no checkpoint, and must stop adding to its write-ahead log.
+// runStalledActor blocks a lookup by the leader of the request records. Its node must hand over, and then stop
+// adding to its write-ahead log.
 func runStalledActor(w *world) {
 	l := w.arrangeRegions()
 	getLogByteCount := func() (byteCount int) {
