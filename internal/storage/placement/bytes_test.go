@@ -64,3 +64,22 @@ func TestRepairSkipsAStoreOnWhichTheRegionDoesNotFit(t *testing.T) {
 	require.NotContains(t, m.countReplicas(), m.view.Stores[2].Record.Id)
 	require.LessOrEqual(t, m.sumBytes()[small.Record.Id], byteCount)
 }
+
+func TestRemainingStoresSendSimilarBytesForARepair(t *testing.T) {
+	m := newSettledModel(t, oneZone, 3, 6)
+	first, second := m.view.Stores[0].Record.Id, m.view.Stores[1].Record.Id
+	for index, gibibyteCount := range []uint64{1, 2, 3, 4, 10} {
+		report := m.view.Regions[1+index]
+		report.ByteCount, report.LeaderStoreId = gibibyteCount<<30, first
+	}
+	m.view.Stores[2].Silence = DefaultRepairDelay
+	spareID, sentBytes := m.addStore(""), map[uint64]uint64{}
+	for range 50 {
+		for _, operation := range m.step() {
+			if report := m.view.Regions[operation.RegionId-1]; report.Region.FindReplica(spareID).GetIsLearner() {
+				sentBytes[report.LeaderStoreId] += report.ByteCount
+			}
+		}
+	}
+	require.Equal(t, []uint64{10 << 30, 10 << 30}, []uint64{sentBytes[first], sentBytes[second]})
+}

@@ -104,6 +104,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c.addMissingCopysets()
 	c.weighRegions(func(r *region) float64 { return r.loadWeight + r.getByteWeight() })
 	c.resumeCopies(p.options.MinResumedBytes)
+	c.spreadSenders()
 	c.repairRegions()
 	c.followSystemRegion()
 	c.markRedundantCopysets()

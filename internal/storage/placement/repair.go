@@ -30,6 +30,37 @@ func (c *cluster) resumeCopies(minBytes uint64) {
 	}
 }
 
+// spreadSenders moves the leaderships of large regions that await repair, the largest first, so that the stores have similar
+// numbers of bytes to send. Only a leader sends, at a limited rate, so the busiest store decides how long the repair takes.
+func (c *cluster) spreadSenders() {
+	var waiting []*region
+	backlogBytes := map[*store]uint64{}
+	for index := range c.regions {
+		r := &c.regions[index]
+		if r.awaitsLongRepair() {
+			waiting = append(waiting, r)
+		}
+		if r.awaitsLongRepair() || slices.ContainsFunc(r.report.Region.Replicas, (*wire.Replica).GetIsLearner) {
+			backlogBytes[c.storesByID[r.report.LeaderStoreId]] += r.report.ByteCount
+		} else if r.isLarge() && r.history.pending != nil && (r.copyset.needsRepair || !r.report.Region.HasMembership(r.history.pending.VoterStoreIds)) {
+			backlogBytes[r.leader] += r.report.ByteCount // its transfer or its copy is about to start
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *region) int { return cmp.Compare(b.report.ByteCount, a.report.ByteCount) })
+	for _, r := range waiting {
+		sender := slices.MinFunc(r.copyset.stores, func(a, b *store) int {
+			return cmp.Or(compareBools(b.isStable, a.isStable), cmp.Compare(backlogBytes[a], backlogBytes[b]))
+		})
+		if sender.isStable && backlogBytes[sender]+r.report.ByteCount+largeRegionBytes < backlogBytes[r.leader] {
+			backlogBytes[sender] += r.report.ByteCount
+			backlogBytes[r.leader] -= r.report.ByteCount
+			c.issueOperation(r, r.copyset, sender)
+		}
+	}
+}
+
+func (r *region) awaitsLongRepair() bool { return r.isIdle && r.isLarge() && r.copyset.needsRepair }
+
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,
 // removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pinned voters.
 func (c *cluster) repairRegions() {
