@@ -1,108 +1,147 @@
 package client
 
 import (
-	"context"
-	"encoding/json"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
 )
 
-func TestSlowCallbackGetsStaleAndThenOnlyTheNewestValue(t *testing.T) {
-	const valueCount = 250
-	for _, callbackTime := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second} {
-		runWithMocks(t, testURLs, func(m *mockCluster) {
-			m.connectWithDefaultInterval()
-			m.silenceServers(testURLs) // pings wait behind the burst
-			var mutex sync.Mutex
-			var lateUpdates []Update
-			startTime := time.Now()
-			subscription, err := m.client.Subscribe("m:slow", nil, func(update Update) {
-				mutex.Lock()
-				if lateUpdates != nil || update.Kind == Stale || time.Since(startTime) > 1950*time.Millisecond {
-					lateUpdates = append(lateUpdates, update)
-				}
-				mutex.Unlock()
-				if update.Kind == Changed {
-					time.Sleep(callbackTime)
-				}
-			})
-			require.NoError(m.t, err)
-			var burst []byte
-			for label := uint64(1); label <= valueCount+1; label++ {
-				response := protocol.Response{Type: protocol.TypeResult, ID: subscription.id, Timestamp: label, Value: strconv.AppendUint(nil, label, 10)}
-				if label > valueCount {
-					response.Type, response.Value = protocol.TypeUnchanged, nil
-				}
-				line, _ := json.Marshal(response)
-				burst = append(burst, ws.MustCompileFrame(ws.NewTextFrame(line))...)
-			}
-			for socket := range m.servers[testURLs[0]].sockets {
-				go func() { _, _ = socket.Write(burst) }()
-			}
-			m.advanceTime(2*time.Second + 2*callbackTime)
+// updateLog records the updates of a subscription.
+type updateLog struct {
+	*Subscription
+	mutex   sync.Mutex
+	updates []Update
+}
 
-			mutex.Lock()
-			defer mutex.Unlock()
-			require.Len(m.t, lateUpdates, 3, callbackTime)
-			newest := Update{Kind: Changed, Timestamp: valueCount + 1, Value: json.RawMessage(strconv.Itoa(valueCount))}
-			require.Equal(m.t, []any{Stale, newest, Stale}, []any{lateUpdates[0].Kind, lateUpdates[1], lateUpdates[2].Kind})
-			require.NoError(m.t, subscription.WaitForTimestamp(context.Background(), newest.Timestamp))
-		})
+func (l *updateLog) listKinds() (kinds []UpdateKind) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, update := range l.updates {
+		kinds = append(kinds, update.Kind)
+	}
+	return kinds
+}
+
+func (l *updateLog) getLast() Update {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.updates[len(l.updates)-1]
+}
+
+func (m *mockCluster) subscribeWithCallbackTime(getCallbackTime func(UpdateKind) time.Duration) *updateLog {
+	log := new(updateLog)
+	var err error
+	log.Subscription, err = m.client.Subscribe("m:q", nil, func(update Update) {
+		log.mutex.Lock()
+		log.updates = append(log.updates, update)
+		log.mutex.Unlock()
+		time.Sleep(getCallbackTime(update.Kind))
+	})
+	require.NoError(m.t, err)
+	return log
+}
+
+// sendResult sends the current time as a label and a value, and returns the value.
+func (m *mockCluster) sendResult(id uint64) string {
+	label := uint64(time.Now().UnixMilli())
+	m.send(protocol.Response{Type: protocol.TypeResult, ID: id, Timestamp: label, Value: strconv.AppendUint(nil, label, 10)})
+	return strconv.FormatUint(label, 10)
+}
+
+func delayKind(slowKind UpdateKind, duration time.Duration) func(UpdateKind) time.Duration {
+	return func(kind UpdateKind) time.Duration { return map[UpdateKind]time.Duration{slowKind: duration}[kind] }
+}
+
+func (m *mockCluster) subscribeMany(count int, getCallbackTime func(UpdateKind) time.Duration) (logs []*updateLog) {
+	for range count {
+		logs = append(logs, m.subscribeWithCallbackTime(getCallbackTime))
+		m.sendResult(logs[len(logs)-1].id)
+	}
+	return logs
+}
+
+func TestSlowCallbackSkipsToTheNewestValue(t *testing.T) {
+	for _, callbackTime := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second} {
+		for _, valueCount := range []int{150, 500} {
+			runWithLease(t, func(m *mockCluster, _ *mockServer) {
+				log, newest := m.subscribeWithCallbackTime(delayKind(Changed, callbackTime)), ""
+				for range valueCount {
+					newest = m.sendResult(log.id)
+				}
+				m.advanceTime(callbackTime + 300*time.Millisecond)
+				require.Equal(m.t, newest, string(log.getLast().Value))
+				require.False(m.t, log.IsStale())
+			})
+		}
 	}
 }
 
-func TestCallbacksThatEndAStaleStateDoNotStartAnother(t *testing.T) {
-	for subscriptionCount, callbackTime := range map[int]time.Duration{1: 3 * time.Second, 100: 30 * time.Millisecond} {
-		runWithMocks(t, testURLs, func(m *mockCluster) {
-			m.connectWithDefaultInterval()
-			server := m.servers[testURLs[0]]
-			server.requests = nil
-			var staleCount, unchangedCount atomic.Int64
-			for range subscriptionCount {
-				_, err := m.client.Subscribe("m:slow", nil, func(update Update) {
-					switch update.Kind {
-					case Stale:
-						staleCount.Add(1)
-					case Unchanged:
-						unchangedCount.Add(1)
+func TestIsStaleDoesNotWaitForSlowStaleCallbacks(t *testing.T) {
+	runWithLease(t, func(m *mockCluster, server *mockServer) {
+		logs := m.subscribeMany(10, delayKind(Stale, time.Second))
+		server.delay = time.Minute
+		m.advanceTime(protocol.DefaultMaxStaleness)
+		for _, log := range logs {
+			require.True(m.t, log.IsStale())
+		}
+		m.advanceTime(10 * time.Second)
+		for _, log := range logs {
+			require.Equal(m.t, []UpdateKind{Changed, Stale}, log.listKinds())
+		}
+	})
+}
+
+func TestOnlyUpdatesBehindASlowCallbackAreStale(t *testing.T) {
+	runWithLease(t, func(m *mockCluster, _ *mockServer) {
+		logs := m.subscribeMany(3, delayKind(Changed, 0))
+		m.subscribeMany(1, delayKind(Changed, 5*time.Second))
+		m.sendResult(logs[0].id)
+		m.sendResult(logs[1].id)
+		m.advanceTime(protocol.DefaultMaxStaleness)
+		require.Equal(m.t, []bool{true, true, false}, []bool{logs[0].IsStale(), logs[1].IsStale(), logs[2].IsStale()})
+		m.advanceTime(4 * time.Second)
+		require.Equal(m.t, []UpdateKind{Changed, Stale, Changed}, logs[1].listKinds())
+		require.Equal(m.t, []UpdateKind{Changed}, logs[2].listKinds())
+		require.False(m.t, logs[1].IsStale())
+	})
+}
+
+func TestRecoveryWithSlowCallbacksEnds(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 550 * time.Millisecond, time.Second} {
+		for subscriptionCount, callbackTime := range map[int]time.Duration{2: 3 * time.Second, 10: time.Second, 100: 30 * time.Millisecond} {
+			for _, slowKind := range []UpdateKind{Stale, Unchanged} {
+				runWithLease(t, func(m *mockCluster, server *mockServer) {
+					logs := m.subscribeMany(subscriptionCount, delayKind(slowKind, callbackTime))
+					serveWithWrites := func(duration time.Duration) {
+						for endTime := time.Now().Add(duration); time.Now().Before(endTime); m.advanceTime(200 * time.Millisecond) {
+							requests := server.requests
+							server.requests = nil
+							for _, request := range requests {
+								m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: request.ID, Timestamp: uint64(time.Now().UnixMilli())})
+							}
+							m.sendResult(logs[0].id)
+						}
 					}
-					time.Sleep(callbackTime)
+					m.roundTrip, server.lag, server.requests = roundTrip, time.Minute, nil
+					serveWithWrites(3 * time.Second)
+					server.lag = 0
+					serveWithWrites(30 * time.Second)
+					kindCount := len(logs[0].listKinds())
+					serveWithWrites(10 * time.Second)
+					require.NotContains(m.t, logs[0].listKinds()[kindCount:], Stale)
+					for _, log := range logs {
+						require.False(m.t, log.IsStale())
+						require.NotEqual(m.t, Stale, log.getLast().Kind)
+					}
+					require.Contains(m.t, logs[0].listKinds(), Stale)
+					require.Empty(m.t, m.disconnects)
 				})
-				require.NoError(m.t, err)
 			}
-			serveRequests := func(duration time.Duration) {
-				for endTime := time.Now().Add(duration); time.Now().Before(endTime); m.advanceTime(50 * time.Millisecond) {
-					var burst []byte
-					for _, request := range server.requests {
-						response := protocol.Response{Type: protocol.TypeUnchanged, ID: request.ID, Timestamp: request.Timestamp}
-						if request.Type == protocol.TypeSubscribe {
-							response.Type, response.Timestamp, response.Value = protocol.TypeResult, 1, []byte("1")
-						}
-						line, _ := json.Marshal(response)
-						burst = append(burst, ws.MustCompileFrame(ws.NewTextFrame(line))...)
-					}
-					for socket := range server.sockets {
-						if burst != nil {
-							go func() { _, _ = socket.Write(burst) }()
-						}
-					}
-					server.requests = nil
-				}
-			}
-			serveRequests(time.Minute)
-			require.Empty(m.t, m.disconnects)
-			require.EqualValues(m.t, subscriptionCount, unchangedCount.Load(), "each subscription recovers once")
-			require.Positive(m.t, staleCount.Swap(0))
-			serveRequests(20 * time.Second)
-			require.Zero(m.t, staleCount.Load())
-		})
+		}
 	}
 }

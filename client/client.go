@@ -1,11 +1,12 @@
 // Package client is the Go client of readset. A Client keeps one WebSocket to one of several
 // servers. It reconnects, resumes subscriptions and retries mutations by itself.
 //
-// Callbacks run on the Client's own goroutine, one at a time and in order, and nothing is read from
-// the server meanwhile. A callback may call any method that does not wait for the server.
+// The callbacks of one Client run one at a time and in order. Those that fall behind skip to the newest
+// values. A callback may call any method that does not wait for the server.
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 )
@@ -41,6 +43,9 @@ type Options struct {
 	// AffinityKey names what this client mostly reads, such as a depot or a company. Clients with the same key prefer the
 	// same server, which then shares their queries and cached rows. The key is not sent. Empty means a random order.
 	AffinityKey string
+	// MaxStaleness is the age of a missing commit from which a result is stale, from 1 s to 1 h. Zero means 2 s. A larger value
+	// needs fewer heartbeats, and makes the Client wait longer for a silent server.
+	MaxStaleness time.Duration
 	// GetToken returns the caller's JWT, or "" for an anonymous caller. It is called before each
 	// connection and before the token expires. A call that fails, panics or takes over 10 s is
 	// repeated later; the Client never falls back to an anonymous identity.
@@ -71,6 +76,8 @@ type Client struct {
 	connection      *connection // nil while disconnected
 	connectionError error       // why there is no connection
 	identity        *identity   // of the newest token, and so of connection; nil before the first
+	clock           leaseClock
+	callbacks       callbackQueue
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request
@@ -82,6 +89,10 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("readset: Options.URLs is empty")
 	}
+	options.MaxStaleness = cmp.Or(options.MaxStaleness, protocol.DefaultMaxStaleness)
+	if options.MaxStaleness < protocol.MinMaxStaleness || options.MaxStaleness > protocol.MaxMaxStaleness {
+		return nil, fmt.Errorf("readset: Options.MaxStaleness must be from %v to %v, got %v", protocol.MinMaxStaleness, protocol.MaxMaxStaleness, options.MaxStaleness)
+	}
 	servers, err := newServerList(options)
 	if err != nil {
 		return nil, err
@@ -90,6 +101,7 @@ func New(options Options) (*Client, error) {
 		options:       options,
 		servers:       servers,
 		path:          path{startTime: time.Now()},
+		clock:         leaseClock{host: host.NewSystem()},
 		subscriptions: map[uint64]*Subscription{},
 		requests:      map[uint64]*request{},
 	}
@@ -104,6 +116,9 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancel()
+	for _, subscription := range c.subscriptions {
+		subscription.remove(ErrClosed)
+	}
 	if c.connection != nil {
 		c.connection.close(ErrClosed)
 	}

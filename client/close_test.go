@@ -49,6 +49,9 @@ func TestClientClosesWithTheCodeOfItsCause(t *testing.T) {
 				client.Close()
 			}
 			messages, err := wsutil.ReadClientMessage(socket, nil)
+			if err == nil && messages[0].OpCode == ws.OpText { // the first ping
+				messages, err = wsutil.ReadClientMessage(socket, nil)
+			}
 			require.NoError(t, err)
 			require.Equal(t, ws.OpClose, messages[0].OpCode)
 			status, _ := ws.ParseCloseFrameData(messages[0].Payload)

@@ -46,6 +46,9 @@ type connection struct {
 	refreshTimer  *time.Timer
 	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer
+	lease         lease
+	leaseTimer    *time.Timer
+	isLapsed      bool // as the subscriptions were last told
 }
 
 // outputItem is an encoded line, or the payload of a pong frame.
@@ -61,7 +64,7 @@ func (c *connection) close(cause error) {
 		return
 	}
 	c.closeCause = cause
-	for _, timer := range []*time.Timer{c.refreshTimer, c.failbackTimer} {
+	for _, timer := range []*time.Timer{c.refreshTimer, c.failbackTimer, c.leaseTimer} {
 		if timer != nil {
 			timer.Stop()
 		}
@@ -90,6 +93,12 @@ func (c *connection) sendPing() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.sendUrgent(outputItem{payload: encodeLine(c.client.path.newPing())})
+}
+
+func (c *connection) hasLapsed() bool {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return c.isLapsed
 }
 
 func encodeLine(line *protocol.Request) []byte {
@@ -175,18 +184,18 @@ func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
-	defer c.watchdog.finishCallbacks()
 	response, err := protocol.ParseResponse(line)
-	if c.watchdog.recordLine(&response) {
-		defer c.watchdog.runNextBatch()
-	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)
 	case (response.Type == protocol.TypeError || response.IsEnded) && response.Error == nil:
 		return fmt.Errorf("%w: %s response has no error field", ErrProtocolViolation, response.Type)
-	case response.Type == protocol.TypeHeartbeat && response.ID != 0:
+	case response.Type == protocol.TypeHeartbeat && response.ID >= minPathPingID:
 		c.client.path.recordPong(response.ID)
+	case response.Type == protocol.TypeHeartbeat:
+		c.client.mutex.Lock()
+		defer c.client.mutex.Unlock()
+		c.recordHeartbeat(&response)
 	case response.ID != 0:
 		return c.routeResponse(&response)
 	case response.Type == protocol.TypeError:
@@ -200,8 +209,8 @@ func (c *connection) HandleLine(line []byte) error {
 		c.recordTokenLifetime(time.Duration(response.ExpiresInMillis) * time.Millisecond)
 	case response.Type == protocol.TypeDrain:
 		c.client.mutex.Lock()
+		defer c.client.mutex.Unlock()
 		c.drainCause = cmp.Or(c.drainCause, errDraining)
-		c.client.mutex.Unlock()
 		return c.checkDrained()
 	case response.Type == protocol.TypeProbe:
 		c.startProbe()
@@ -213,33 +222,18 @@ func (c *connection) HandleLine(line []byte) error {
 
 func (c *connection) routeResponse(response *protocol.Response) error {
 	c.client.mutex.Lock()
-	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
-	isStale := subscription != nil && subscription.isStale
-	c.client.mutex.Unlock()
-	if isStale {
-		if c.watchdog.prepareCallback(subscription); response.Type == protocol.TypeUnchanged {
-			defer c.watchdog.limitBusyTime()
-		}
-	}
-	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.areLinesLate() {
-		return c.watchdog.withholdResponse(subscription, response)
-	}
-	if subscription != nil {
-		if response.Type == protocol.TypeStale {
-			defer subscription.clearDelayed()
-		}
+	defer c.client.mutex.Unlock()
+	if subscription := c.client.subscriptions[response.ID]; subscription != nil {
 		return subscription.handleResponse(response)
 	}
-	if pending != nil {
+	if pending := c.client.requests[response.ID]; pending != nil {
 		c.client.handleReply(pending, response)
 	}
 	return c.checkDrained()
 }
 
-// checkDrained ends a draining connection once no reply would be lost with it.
+// checkDrained ends a draining connection once no reply would be lost with it. The caller holds Client.mutex.
 func (c *connection) checkDrained() error {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
 	if c.drainCause == nil || c.client.hasRequestInFlight() {
 		return nil
 	}

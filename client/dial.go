@@ -40,7 +40,7 @@ func (c *Client) dialServer(ctx context.Context, target server) (*dialedSocket, 
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+c.path.getAllowance())
 	defer cancel()
 	startTime, dialer := time.Now(), ws.Dialer{TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
-	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL())
+	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL(c.options.MaxStaleness))
 	if err != nil {
 		return nil, err
 	}

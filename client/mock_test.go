@@ -24,6 +24,8 @@ var testURLs = []string{"http://b:1", "http://a:1", "http://c:1"}
 
 const testKey = "depot-1"
 
+var defaultHeartbeatInterval = protocol.GetHeartbeatInterval(protocol.DefaultMaxStaleness)
+
 // mockCluster is the network and the servers of one Client, in a synctest bubble. A server sends its hello, and answers pings.
 type mockCluster struct {
 	t      *testing.T
@@ -37,10 +39,12 @@ type mockCluster struct {
 }
 
 type mockServer struct {
-	hello          protocol.Response
-	isDown         bool
-	delay          time.Duration // of each answer, besides the round trip
-	handshakeDelay time.Duration
+	hello           protocol.Response
+	isDown          bool
+	sendsHeartbeats bool
+	lag             time.Duration // that heartbeats report
+	delay           time.Duration // of each answer, besides the round trip
+	handshakeDelay  time.Duration
 	// readBytesPerSecond limits the link from the client on new sockets, unless it is 0.
 	readBytesPerSecond int
 	pingCount          int
@@ -147,7 +151,22 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 	_, err := ws.Upgrade(socket)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	hello := server.hello
+	hello, startTime := server.hello, time.Now()
+	sendHeartbeat := func(id uint64) {
+		heartbeat := protocol.NewRenewal(time.Since(startTime), time.Since(startTime)-server.lag)
+		heartbeat.ID = id
+		time.AfterFunc(max(m.roundTrip+server.delay, time.Nanosecond), func() { writeLine(socket, heartbeat) })
+	}
+	var renew func()
+	renew = func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if server.sendsHeartbeats && server.sockets[socket] {
+			sendHeartbeat(0)
+			time.AfterFunc(defaultHeartbeatInterval, renew)
+		}
+	}
+	time.AfterFunc(2*m.roundTrip+server.delay+server.handshakeDelay+defaultHeartbeatInterval, renew)
 	time.AfterFunc(max(2*m.roundTrip+server.delay+server.handshakeDelay, time.Nanosecond), func() { writeLine(socket, hello) })
 	for err == nil {
 		m.mutex.Unlock()
@@ -161,7 +180,7 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 				continue
 			}
 			server.pingCount++
-			time.AfterFunc(max(m.roundTrip+server.delay, time.Nanosecond), func() { writeLine(socket, protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID}) })
+			sendHeartbeat(request.ID)
 		}
 	}
 	delete(server.sockets, socket)

@@ -18,6 +18,8 @@ const (
 	// While the path is slow, pings look for an improvement at intervals that double between these. The longest replaces
 	// the server's own ping.
 	minPingInterval, maxPingInterval = 500 * time.Millisecond, 16 * time.Second
+	// minPathPingID is above the ids of the pings of a lease.
+	minPathPingID = 1 << 40
 )
 
 // path estimates the round trip of the client's own network. Only a handshake raises the estimate, and any faster ping
@@ -47,12 +49,12 @@ func (p *path) recordFailedDial() {
 
 // newPing returns a ping whose id is its time.
 func (p *path) newPing() *protocol.Request {
-	return &protocol.Request{Type: protocol.TypePing, ID: 1 + uint64(time.Since(p.startTime).Microseconds())}
+	return &protocol.Request{Type: protocol.TypePing, ID: minPathPingID + uint64(time.Since(p.startTime).Microseconds())}
 }
 
 // getPingAge returns the time since newPing returned id.
 func (p *path) getPingAge(id uint64) time.Duration {
-	return time.Since(p.startTime) - time.Duration(id-1)*time.Microsecond
+	return time.Since(p.startTime) - time.Duration(id-minPathPingID)*time.Microsecond
 }
 
 func (p *path) recordPong(id uint64) {

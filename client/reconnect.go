@@ -65,19 +65,18 @@ func (c *Client) maintainConnection() {
 	}
 	probe.discard()
 	c.mutex.Lock()
-	requests, subscriptions := slices.Collect(maps.Values(c.requests)), slices.Collect(maps.Values(c.subscriptions))
+	requests := slices.Collect(maps.Values(c.requests))
 	c.mutex.Unlock()
 	for _, pending := range requests {
 		c.abandonRequest(pending, ErrClosed)
-	}
-	for _, subscription := range subscriptions {
-		subscription.Close()
 	}
 }
 
 func (c *Client) reportConnectionChange(serverURL string, err error) {
 	if c.options.OnConnectionChange != nil {
-		c.options.OnConnectionChange(serverURL, err)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.queueCallback(callback{run: func() { c.options.OnConnectionChange(serverURL, err) }})
 	}
 }
 
@@ -100,14 +99,11 @@ func (c *Client) prepareConnection(probe *dialedSocket, target server, isFailbac
 // runConnection serves one connection. It returns the cause of its end, and the open probe of the server to move to, if
 // there is one.
 func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocket, error) {
-	current := &connection{client: c, socket: dialed.socket, server: dialed.server}
+	current := &connection{client: c, socket: dialed.socket, server: dialed.server, isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()}}
 	current.watchdog = watchdog{
-		socket: dialed.socket, path: &c.path, sendPing: current.sendPing, markStale: c.markDelayed,
+		socket: dialed.socket, path: &c.path, sendPing: current.sendPing, hasLapsed: current.hasLapsed, lastKeepaliveTime: time.Now(),
 		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
-		busySince:         time.Now(),
-		backlog:           backlogMonitor{delayBound: c.path.getRoundTrip()},
 		probeNextServer:   current.probeNextServer,
-		takeNextBatch:     c.takeNextBatch,
 	}
 	c.attachConnection(current, token)
 	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), &current.watchdog), ws.StateClientSide, maxResponseBytes, current)
@@ -127,6 +123,7 @@ func (c *Client) attachConnection(current *connection, token string) {
 		return
 	}
 	c.connection, c.connectionError = current, nil
+	current.sendUrgent(outputItem{payload: encodeLine(current.lease.newPing(c.clock.readMillis(), 0))})
 	if token != "" {
 		current.authenticate(token)
 	}
@@ -140,21 +137,16 @@ func (c *Client) attachConnection(current *connection, token string) {
 
 func (c *Client) detachConnection(current *connection, cause error) error {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.connection = nil
 	current.close(cause)
 	for _, pending := range c.requests {
 		pending.isInDoubt = pending.isInDoubt || pending.isInFlight
 		pending.isInFlight = false
 	}
-	subscriptions := c.listInMarkingOrder()
-	for _, subscription := range subscriptions {
-		subscription.isSent = false
-	}
-	c.mutex.Unlock()
-	if c.lifetime.Err() == nil {
-		for _, subscription := range subscriptions {
-			subscription.markStale()
-		}
+	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		c.subscriptions[id].isSent = false
+		c.subscriptions[id].markStale()
 	}
 	return current.closeCause
 }

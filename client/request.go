@@ -32,6 +32,7 @@ type request struct {
 	stopWatching func() bool
 	isInFlight   bool
 	hasCallerID  bool      // the caller chose line.RequestID, so another call may commit it
+	isRefused    bool      // retryRequest has yet to decide on another attempt
 	isInDoubt    bool      // an earlier attempt may have committed
 	identity     *identity // of the caller, or nil until GetToken has first returned
 	lastError    *Error
@@ -57,7 +58,7 @@ func (c *Client) MutateWithRequestID(ctx context.Context, functionName string, a
 	return c.waitForReply(ctx, protocol.Request{Type: protocol.TypeMutation, RequestID: requestID}, functionName, arguments)
 }
 
-// MutateAsync is Mutate without blocking. It calls onDone exactly once: on the Client's goroutine
+// MutateAsync is Mutate without blocking. It calls onDone exactly once: as a callback of the Client
 // for a reply, and on any goroutine for a local failure such as the end of ctx.
 func (c *Client) MutateAsync(ctx context.Context, functionName string, arguments any, onDone func(Result, error)) {
 	if err := c.startRequest(ctx, protocol.Request{Type: protocol.TypeMutation}, functionName, arguments, onDone); err != nil {
@@ -110,7 +111,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 // The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
 	switch current := c.connection; {
-	case current == nil || current.drainCause != nil || pending.isInFlight || c.requests[pending.line.ID] != pending:
+	case current == nil || current.drainCause != nil || pending.isInFlight || pending.isRefused || c.requests[pending.line.ID] != pending:
 	case *pending.identity != *c.identity:
 		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
 	default:
@@ -129,52 +130,53 @@ func (c *Client) removeRequest(pending *request) bool {
 	return true
 }
 
+// handleReply requires the mutex.
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
-	isRetryable := response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0
-	if isRetryable && c.retryRequest(pending, response.Error) {
+	pending.isInFlight = false
+	result, failure := Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, response.Error
+	if failure != nil && failure.IsRetryable && result.Timestamp == 0 {
+		pending.isInDoubt = pending.isInDoubt || failure.Code == errorcode.OutcomeUnknown
+		pending.isRefused, pending.lastError = true, failure
+		isInDoubt := pending.isInDoubt
+		c.queueCallback(callback{run: func() { c.retryRequest(pending, failure, isInDoubt) }})
 		return
 	}
-	c.mutex.Lock()
-	pending.isInFlight = false
-	isRemoved := c.removeRequest(pending)
-	c.mutex.Unlock()
-	switch {
-	case !isRemoved:
-	case response.Error == nil:
-		pending.onDone(Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, nil)
-	case response.Timestamp != 0 || response.Error.Code == errorcode.RequestExpired:
-		pending.onDone(Result{Timestamp: response.Timestamp}, response.Error)
-	case response.Error.IsRetryable || pending.isInDoubt: // the refusal of one attempt says nothing about another
-		pending.onDone(Result{}, pending.describeAbort(response.Error))
-	default:
-		pending.onDone(Result{}, response.Error)
-	}
+	c.removeRequest(pending)
+	c.queueCallback(callback{run: func() {
+		switch {
+		case failure == nil:
+			pending.onDone(result, nil)
+		case result.Timestamp != 0 || failure.Code == errorcode.RequestExpired || !pending.isInDoubt:
+			pending.onDone(result, failure)
+		default:
+			pending.onDone(result, pending.describeAbort(failure)) // the refusal of one attempt says nothing about another
+		}
+	}})
 }
 
-// retryRequest schedules another attempt, or returns false if Options.ShouldRetry declines.
-func (c *Client) retryRequest(pending *request, cause *Error) bool {
-	c.mutex.Lock()
-	isInDoubt := pending.isInDoubt || cause.Code == errorcode.OutcomeUnknown
-	c.mutex.Unlock()
+// retryRequest schedules another attempt, unless Options.ShouldRetry declines.
+func (c *Client) retryRequest(pending *request, cause *Error, isInDoubt bool) {
 	if !isInDoubt && c.options.ShouldRetry != nil && !c.options.ShouldRetry(pending.line.Function, cause) {
-		return false
+		c.mutex.Lock()
+		isRemoved := c.removeRequest(pending)
+		c.mutex.Unlock()
+		if isRemoved {
+			pending.onDone(Result{}, pending.describeAbort(cause))
+		}
+		return
 	}
 	if c.options.OnRetry != nil {
 		c.options.OnRetry(pending.line.Function, cause)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.requests[pending.line.ID] != pending {
-		return true // abandoned meanwhile
-	}
-	pending.isInFlight, pending.isInDoubt, pending.lastError = false, isInDoubt, cause
+	pending.isRefused = false
 	pending.failureCount++
 	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.sendRequest(pending)
 	})
-	return true
 }
 
 // getRetryDelay adds no jitter to a delay from the server, which has spread its clients already.

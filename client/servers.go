@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/readset/readset/internal/protocol"
 )
@@ -26,8 +27,9 @@ func (s server) parseURL() *url.URL {
 	return parsed
 }
 
-func (s server) getSyncURL() string {
+func (s server) getSyncURL(maxStaleness time.Duration) string {
 	parsed := s.parseURL()
+	parsed.RawQuery = fmt.Sprintf("%s=%d", protocol.MaxStalenessParameter, maxStaleness.Milliseconds())
 	parsed.Scheme = strings.Replace(parsed.Scheme, "http", "ws", 1)
 	return parsed.JoinPath(protocol.SyncPath).String()
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
@@ -61,7 +59,7 @@ const resumeDeadline = 1600 * time.Millisecond
 // checkResume silences the client's server and the next ones, just after a result. All have the default heartbeat interval.
 func (m *mockCluster) checkResume(urls []string, silentCount int, deadline time.Duration) error {
 	for _, server := range m.servers {
-		server.hello.HeartbeatIntervalMillis = gateway.DefaultHeartbeatInterval.Milliseconds()
+		server.hello.HeartbeatIntervalMillis = defaultHeartbeatInterval.Milliseconds()
 	}
 	m.connect(Options{URLs: urls})
 	m.silenceServers(urls[:silentCount])
@@ -98,25 +96,6 @@ func (m *mockCluster) subscribeWithResult() (getLastKind func() UpdateKind) {
 	return func() UpdateKind { return UpdateKind(lastKind.Load()) }
 }
 
-func TestResultsOnASlowPathAreStaleBeforeTheClientLeaves(t *testing.T) {
-	runWithMocks(t, testURLs, func(m *mockCluster) {
-		m.roundTrip = 220 * time.Millisecond
-		m.connect(Options{URLs: testURLs})
-		first := m.servers[testURLs[0]]
-		first.delay = time.Minute
-		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
-		getLastKind := m.subscribeWithResult()
-		m.advanceTime(1400 * time.Millisecond)
-		require.Equal(m.t, Changed, getLastKind())
-		m.advanceTime(100 * time.Millisecond)
-		require.Equal(m.t, Stale, getLastKind())
-
-		m.send(protocol.Response{Type: protocol.TypeHeartbeat})
-		require.Equal(m.t, []protocol.Request{{Type: protocol.TypeAdvance, ID: 1, Timestamp: 6}}, first.requests[1:])
-		require.Empty(m.t, m.disconnects)
-	})
-}
-
 func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs})
@@ -131,73 +110,10 @@ func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 			}
 			m.advanceTime(time.Second)
 		}
-		require.Equal(m.t, 3, first.pingCount)
+		require.Equal(m.t, 1+3, first.pingCount)
 		require.Equal(m.t, Stale, getLastKind())
 		require.Empty(m.t, m.disconnects)
 	})
-}
-
-func TestResultsAreStaleWhileTheyWaitInABufferOfTheNetwork(t *testing.T) {
-	runWithMocks(t, testURLs, func(m *mockCluster) {
-		m.connect(Options{URLs: testURLs})
-		first := m.servers[testURLs[0]]
-		getLastKind := m.subscribeWithResult()
-		label, value := uint64(5), []byte(strings.Repeat("1", 2<<10))
-		sendResults := func(duration time.Duration) {
-			for range duration / (100 * time.Millisecond) {
-				label++
-				m.send(protocol.Response{Type: protocol.TypeResult, ID: 1, Timestamp: label, Value: value})
-				m.advanceTime(99 * time.Millisecond)
-			}
-		}
-		sendResults(10 * time.Second)
-		require.Equal(m.t, Changed, getLastKind())
-		require.LessOrEqual(m.t, first.pingCount, 25)
-
-		first.delay = 5 * time.Second // a ping waits behind the results, which still arrive steadily
-		sendResults(1900 * time.Millisecond)
-		for range 20 {
-			require.Equal(m.t, Stale, getLastKind())
-			sendResults(500 * time.Millisecond)
-		}
-		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]))
-
-		first.delay = 0
-		sendResults(6 * time.Second)
-		require.Equal(m.t, Changed, getLastKind())
-		require.Equal(m.t, "subscribe advance", m.listRequestTypes(testURLs[0]))
-		require.Empty(m.t, m.disconnects)
-	})
-}
-
-func TestResultsAreStaleOnceTheDelayOfAQuietSocketHasGrown(t *testing.T) {
-	const interval = 1200 * time.Millisecond
-	for lineType, gap := range map[string]time.Duration{protocol.TypeHeartbeat: interval + 90*time.Millisecond, protocol.TypeUnchanged: interval / 4} {
-		runWithMocks(t, testURLs, func(m *mockCluster) {
-			m.connect(Options{URLs: testURLs})
-			first := m.servers[testURLs[0]]
-			m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
-			getLastKind := m.subscribeWithResult()
-			m.send(protocol.Response{Type: protocol.TypeHeartbeat, ID: 1}) // the server repeats the ids of pings
-			for range 20 {
-				m.advanceTime(interval - time.Millisecond) // send takes the rest
-				m.send(protocol.Response{Type: protocol.TypeHeartbeat})
-			}
-			require.Zero(m.t, first.pingCount)
-
-			first.delay = time.Minute
-			for index := range uint64(20) {
-				m.advanceTime(gap)
-				line := protocol.Response{Type: lineType}
-				if lineType == protocol.TypeUnchanged {
-					line.ID, line.Timestamp = 1, 6+index
-				}
-				m.send(line)
-			}
-			require.Equal(m.t, Stale, getLastKind(), lineType)
-			require.Empty(m.t, m.disconnects)
-		})
-	}
 }
 
 func TestTokenIsRefreshedWhileItsAnswerWaitsBehindADownload(t *testing.T) {
@@ -235,43 +151,5 @@ func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
 		requests := m.servers[testURLs[0]].requests
 		require.Equal(m.t, "new", requests[len(requests)-1].Token)
 		require.LessOrEqual(m.t, int(callCount.Load()), 1+int(lifetime/2/time.Second), "an unchanged token is fetched again once a second")
-	})
-}
-
-// connectWithDefaultInterval returns right after a result, on a server that repeats the ids of pings.
-func (m *mockCluster) connectWithDefaultInterval() (getLastKind func() UpdateKind) {
-	m.servers[testURLs[0]].hello.HeartbeatIntervalMillis = gateway.DefaultHeartbeatInterval.Milliseconds()
-	m.connect(Options{URLs: testURLs})
-	m.send(protocol.Response{Type: protocol.TypeHeartbeat, ID: 1})
-	m.advanceTime(m.roundTrip + pingDelay)
-	return m.subscribeWithResult()
-}
-
-func TestResultsBehindAThrottledLinkAreStaleWithinThePushDeadline(t *testing.T) {
-	const staleDeadline = 1950 * time.Millisecond
-	for gap := 50 * time.Millisecond; gap <= time.Second; gap += 50 * time.Millisecond {
-		runWithMocks(t, testURLs, func(m *mockCluster) {
-			getLastKind := m.connectWithDefaultInterval()
-			m.silenceServers(testURLs) // all lines below were sent by now, and pings wait behind them
-			for index := range uint64(staleDeadline / gap) {
-				m.advanceTime(gap - time.Millisecond)
-				m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: 1, Timestamp: 6 + index})
-			}
-			m.advanceTime(staleDeadline % gap)
-			require.Equal(m.t, Stale, getLastKind(), gap)
-		})
-	}
-}
-
-func TestIrregularUpdatesOnAMobilePathAreNotStale(t *testing.T) {
-	runWithMocks(t, testURLs, func(m *mockCluster) {
-		m.roundTrip = 350 * time.Millisecond
-		m.connectWithDefaultInterval()
-		random := rand.New(rand.NewPCG(1, 1))
-		for index := range uint64(500) {
-			m.advanceTime(time.Duration(random.Int64N(int64(gateway.DefaultHeartbeatInterval))))
-			m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: 1, Timestamp: 6 + index})
-		}
-		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]), "an advance line ends each stale state")
 	})
 }

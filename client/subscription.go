@@ -31,6 +31,8 @@ const (
 	Ended
 )
 
+func (k UpdateKind) hasLabel() bool { return k == Changed || k == Unchanged || k == Thrown }
+
 // Update is a change in the state of a subscription.
 type Update struct {
 	Kind UpdateKind
@@ -66,14 +68,13 @@ type Subscription struct {
 	timestamp        uint64
 	handledTimestamp uint64 // the newest label for which onUpdate has returned
 	value            []byte
-	isStale          bool
-	isDelayed        bool // it is stale only because the connection's lines were late
+	isLeased         bool // the server has sent a label on this connection, and no stale notice or error since
 	isSent           bool // the current connection knows the subscription
+	isEnded          bool
 	failureCount     int
 	waiters          []waiter
-	withheld         *Update // the newest labeled update that onUpdate has not got because of a backlog
-	// The durations of the last such callbacks predict that of the one which ends the state of markDelayed.
-	staleCallbackTime, unchangedCallbackTime time.Duration
+	pending          []pendingUpdate
+	delivered        Update // the last that onUpdate has got
 }
 
 type waiter struct {
@@ -127,7 +128,7 @@ func (c *Client) addSubscription(s *Subscription) (*Subscription, error) {
 // sendSubscribe needs no advance line for waiters: the first label is a fresh timestamp. The caller
 // holds Client.mutex.
 func (s *Subscription) sendSubscribe() {
-	if s.client.connection == nil || s.isSent || !s.isOpen() {
+	if s.client.connection == nil || s.isSent || s.isEnded || !s.isOpen() {
 		return
 	}
 	s.isSent = true
@@ -158,7 +159,7 @@ func (s *Subscription) remove(cause error) {
 	for _, waiting := range s.waiters {
 		waiting.done <- cause
 	}
-	s.waiters = nil
+	s.waiters, s.pending, s.isLeased = nil, nil, false
 }
 
 // WaitForTimestamp returns once onUpdate has handled a label of timestamp or later. Given a
@@ -189,165 +190,38 @@ func (s *Subscription) WaitForTimestamp(ctx context.Context, timestamp uint64) e
 	}
 }
 
-// listInMarkingOrder returns the subscriptions with a withheld update last. They show as stale already, and marking one
-// runs the callback of that update, for which a result that shows as current must not wait. The caller holds c.mutex.
-func (c *Client) listInMarkingOrder() []*Subscription {
-	var delivered, withheld []*Subscription
-	for _, s := range c.subscriptions {
-		if s.withheld == nil {
-			delivered = append(delivered, s)
-		} else {
-			withheld = append(withheld, s)
-		}
-	}
-	return append(delivered, withheld...)
-}
-
-// markDelayed marks the current results stale, although the connection stays.
-func (c *Client) markDelayed() {
-	c.mutex.Lock()
-	current := slices.DeleteFunc(c.listInMarkingOrder(), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
-	c.mutex.Unlock()
-	for _, s := range current {
-		s.markDelayed()
-	}
-}
-
-func (s *Subscription) markDelayed() {
-	s.markStale()
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	s.isDelayed = true
-}
-
-// clearDelayed keeps a subscription that is stale on the server out of the batches, which would wait for its label.
-// The server ends that state by itself.
-func (s *Subscription) clearDelayed() {
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	s.isDelayed = false
-}
-
-// takeNextBatch selects as many subscriptions in the state of markDelayed as callbacks handle in maxRecoveryBatchTime, so only
-// the last can be slower than that. batchTime is the predicted time of their callbacks.
-func (c *Client) takeNextBatch() (batch []*Subscription, batchTime time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, s := range c.subscriptions {
-		if s.isDelayed && s.isStale && s.isSent {
-			if batchTime >= maxRecoveryBatchTime {
-				break
-			}
-			batch, batchTime = append(batch, s), batchTime+max(s.staleCallbackTime, s.unchangedCallbackTime)
-		}
-		s.isDelayed = false
-	}
-	return batch, batchTime
-}
-
-// requestLabel asks for the label that ends the state of markDelayed, of which the server knows nothing.
-func (s *Subscription) requestLabel() {
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	if s.isOpen() {
-		s.client.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
-	}
-}
-
+// markStale requires Client.mutex.
 func (s *Subscription) markStale() {
 	_ = s.handleResponse(&protocol.Response{Type: protocol.TypeStale}) // only a labeled response can fail
 }
 
-// handleResponse returns an error if the server broke the protocol, which ends the connection.
+// handleResponse returns an error if the server broke the protocol, which ends the connection. The caller holds Client.mutex.
 func (s *Subscription) handleResponse(response *protocol.Response) error {
-	if response.Timestamp == 0 {
-		s.deliverWithheld()
-	}
-	s.client.mutex.Lock()
-	update, err := s.computeUpdate(response)
-	s.client.mutex.Unlock()
-	if update.Kind != 0 {
-		s.deliverUpdate(update)
-	}
-	return err
-}
-
-// withholdResponse is handleResponse for a labeled response that is late. A later one replaces it until deliverWithheld.
-// isFirst reports that it has replaced no other.
-func (s *Subscription) withholdResponse(response *protocol.Response) (isFirst bool, err error) {
-	s.client.mutex.Lock()
-	isFirst = s.withheld == nil
-	isCurrent := isFirst && !s.isStale && s.timestamp != 0
-	s.client.mutex.Unlock()
-	if isCurrent {
-		s.markDelayed()
-	}
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	update, err := s.computeUpdate(response)
-	if update.Kind != 0 {
-		s.withheld = &update
-	}
-	return isFirst, err
-}
-
-func (s *Subscription) deliverWithheld() {
-	s.client.mutex.Lock()
-	update, isOpen := s.withheld, s.isOpen()
-	s.withheld = nil
-	s.client.mutex.Unlock()
-	if update != nil && isOpen {
-		s.deliverUpdate(*update)
-		s.markDelayed() // the label is old
-	}
-}
-
-// computeUpdate applies response, whose label replaces any withheld update. Kind is 0 if there is nothing to report, or an error.
-// The caller holds Client.mutex.
-func (s *Subscription) computeUpdate(response *protocol.Response) (Update, error) {
+	previousExpiry := s.getExpiry()
 	kind, err := s.applyResponse(response)
 	if err != nil {
-		return Update{}, fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
+		return fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
 	}
-	if response.Timestamp != 0 && s.withheld != nil {
-		if kind == Unchanged {
-			kind = s.withheld.Kind
-		}
-		s.withheld = nil
+	if kind == 0 {
+		return nil
 	}
-	return Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}, nil
-}
-
-func (s *Subscription) deliverUpdate(update Update) {
-	startTime := time.Now()
-	s.onUpdate(update)
-
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	switch update.Kind {
-	case Stale:
-		s.staleCallbackTime = time.Since(startTime)
-	case Unchanged:
-		s.unchangedCallbackTime = time.Since(startTime)
+	s.isLeased = kind.hasLabel()
+	s.queueUpdate(Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}, previousExpiry)
+	if response.IsStale {
+		s.markStale()
 	}
-	s.handledTimestamp = update.Timestamp
-	s.waiters = slices.DeleteFunc(s.waiters, func(waiting waiter) bool {
-		if waiting.timestamp <= update.Timestamp {
-			waiting.done <- nil
-		}
-		return waiting.timestamp <= update.Timestamp
-	})
+	return nil
 }
 
 // applyResponse returns kind 0 if there is nothing to report.
 func (s *Subscription) applyResponse(response *protocol.Response) (kind UpdateKind, err error) {
 	switch {
-	case !s.isOpen():
+	case s.isEnded:
 		return 0, nil
 	case response.Timestamp != 0:
 		return s.applyLabel(response)
 	case response.IsEnded && !response.Error.IsRetryable:
-		s.remove(response.Error)
+		s.isEnded = true
 		return Ended, nil
 	case response.IsEnded:
 		s.isSent = false
@@ -359,10 +233,9 @@ func (s *Subscription) applyResponse(response *protocol.Response) (kind UpdateKi
 		})
 	case response.Type == protocol.TypeError:
 		return Failed, nil
-	case response.Type != protocol.TypeStale || s.isStale:
+	case response.Type != protocol.TypeStale:
 		return 0, nil
 	}
-	s.isStale = true
 	return Stale, nil
 }
 
@@ -386,6 +259,6 @@ func (s *Subscription) applyLabel(response *protocol.Response) (kind UpdateKind,
 	default:
 		return 0, fmt.Errorf("unexpected %s response", response.Type)
 	}
-	s.timestamp, s.value, s.isStale, s.failureCount = response.Timestamp, value, false, 0
+	s.timestamp, s.value, s.failureCount = response.Timestamp, value, 0
 	return kind, nil
 }

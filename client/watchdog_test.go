@@ -35,7 +35,7 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 				local, remote := net.Pipe()
 				startTime, pingCount := time.Now(), 0
 				defer time.AfterFunc(test.arrivalTime, func() { _, _ = remote.Write([]byte{0}) }).Stop()
-				w := watchdog{socket: local, path: new(path), heartbeatInterval: interval, sendPing: func() { pingCount++ }, markStale: func() {}}
+				w := watchdog{socket: local, path: new(path), heartbeatInterval: interval, sendPing: func() { pingCount++ }, hasLapsed: func() bool { return false }}
 				var probe *dialedSocket
 				w.probeNextServer = func() (*dialedSocket, error) {
 					select {

@@ -85,6 +85,9 @@ type Response struct {
 	Type                    string          `json:"type,omitempty"`
 	ID                      uint64          `json:"id,omitempty"`
 	Timestamp               uint64          `json:"timestamp,omitempty"`
+	IsStale                 bool            `json:"stale,omitempty"`
+	TimeMillis              uint64          `json:"timeMs,omitempty"`
+	LagMillis               uint64          `json:"lagMs,omitempty"`
 	Version                 int             `json:"version,omitempty"`
 	HeartbeatIntervalMillis int64           `json:"heartbeatIntervalMs,omitempty"`
 	DelayMillis             int64           `json:"delayMs,omitempty"`

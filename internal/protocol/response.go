@@ -7,6 +7,8 @@ import (
 	"strconv"
 )
 
+const staleField = `,"stale":true`
+
 // AppendResponse appends response as one line, with its newline. Value and Splices are copied
 // verbatim, so they must be JSON without a newline. It allocates only for a rare type of line.
 func AppendResponse(buffer []byte, response *Response) []byte {
@@ -20,6 +22,11 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 	buffer = append(append(append(buffer, `{"type":"`...), response.Type...), '"')
 	buffer = appendIntegerField(buffer, `,"id":`, response.ID)
 	buffer = appendIntegerField(buffer, `,"timestamp":`, response.Timestamp)
+	if response.IsStale {
+		buffer = append(buffer, staleField...)
+	}
+	buffer = appendIntegerField(buffer, `,"timeMs":`, response.TimeMillis)
+	buffer = appendIntegerField(buffer, `,"lagMs":`, response.LagMillis)
 	if response.Splices != nil {
 		buffer = append(append(buffer, `,"splices":`...), response.Splices...)
 	} else if response.Value != nil {
@@ -73,6 +80,9 @@ func parseFrequentResponse(line []byte) (response Response, ok bool) {
 	}
 	response.ID, rest = cutIntegerField(rest, `,"id":`)
 	response.Timestamp, rest = cutIntegerField(rest, `,"timestamp":`)
+	rest, response.IsStale = bytes.CutPrefix(rest, []byte(staleField))
+	response.TimeMillis, rest = cutIntegerField(rest, `,"timeMs":`)
+	response.LagMillis, rest = cutIntegerField(rest, `,"lagMs":`)
 	if splices, found := bytes.CutPrefix(rest, []byte(`,"splices":`)); found {
 		response.Splices = splices
 		return response, true

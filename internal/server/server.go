@@ -56,11 +56,10 @@ type Config struct {
 	TLSConfig         *tls.Config // nil serves plain HTTP
 	Auth              auth.Config
 	AllowedOrigins    []string
-	PublicFiles       fs.FS         // served at the paths that are no endpoint, or nil
-	CacheBytes        int           // 0 selects the cache's default
-	ClientMemoryBytes int           // 0 selects budget.DefaultLimitBytes
-	RunMemoryBytes    int           // see cache.Config
-	HeartbeatInterval time.Duration // 0 selects the gateway's default
+	PublicFiles       fs.FS // served at the paths that are no endpoint, or nil
+	CacheBytes        int   // 0 selects the cache's default
+	ClientMemoryBytes int   // 0 selects budget.DefaultLimitBytes
+	RunMemoryBytes    int   // see cache.Config
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
@@ -130,18 +129,18 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Registerer: metrics, Logger: config.Logger,
 	})
 	s.gateway = gateway.New(gateway.Config{
-		Pool:              s.pool,
-		Scheduler:         s.scheduler,
-		Executor:          mutation.NewExecutor(transactor, s.catalog, s.pool),
-		Authenticator:     authenticator,
-		OriginPolicy:      originPolicy,
-		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
-		CheckReadiness:    s.checkReadiness,
-		MeasureDelays:     s.measureDelays,
-		HeartbeatInterval: config.HeartbeatInterval,
-		TLSConfig:         config.TLSConfig,
-		Registerer:        metrics,
-		Logger:            config.Logger,
+		Host:           system,
+		Pool:           s.pool,
+		Scheduler:      s.scheduler,
+		Executor:       mutation.NewExecutor(transactor, s.catalog, s.pool),
+		Authenticator:  authenticator,
+		OriginPolicy:   originPolicy,
+		Memory:         budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
+		CheckReadiness: s.checkReadiness,
+		MeasureDelays:  s.measureDelays,
+		TLSConfig:      config.TLSConfig,
+		Registerer:     metrics,
+		Logger:         config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{
 		Address: listener.Addr().String(), URL: config.AdvertisedURL, Store: config.Store, Cache: s.cache, Transactor: transactor, Catalog: s.catalog,

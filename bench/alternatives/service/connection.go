@@ -16,7 +16,6 @@ import (
 	"github.com/readset/readset/bench/alternatives/app"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
@@ -30,17 +29,19 @@ const (
 
 // connection is one WebSocket. A protocol error closes it.
 type connection struct {
-	service *service
-	socket  net.Conn
+	service           *service
+	socket            net.Conn
+	startTime         time.Time
+	heartbeatInterval time.Duration
 
 	// Only the reading goroutine uses these fields.
 	principal     auth.Principal
 	subscriptions map[uint64]*query
 
-	mutex         sync.Mutex
-	lines         []byte // queued, not yet written
-	isWriting     bool
-	lastWriteTime time.Time
+	mutex                      sync.Mutex
+	lines                      []byte // queued, not yet written
+	isWriting                  bool
+	lastWriteTime, renewalTime time.Time
 }
 
 func (s *service) acceptConnection(writer http.ResponseWriter, request *http.Request) {
@@ -48,17 +49,25 @@ func (s *service) acceptConnection(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	maxStaleness, err := protocol.ParseMaxStaleness(request.URL.Query())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
 	socket, _, _, err := ws.UpgradeHTTP(request, writer)
 	if err != nil {
 		s.Logger.Warn("WebSocket upgrade failed", "error", err)
 		return
 	}
-	go (&connection{service: s, socket: socket, subscriptions: map[uint64]*query{}}).serve()
+	go (&connection{
+		service: s, socket: socket, subscriptions: map[uint64]*query{}, startTime: time.Now(),
+		heartbeatInterval: protocol.GetHeartbeatInterval(cmp.Or(maxStaleness, protocol.DefaultMaxStaleness)),
+	}).serve()
 }
 
 func (c *connection) serve() {
 	c.send(&protocol.Response{
-		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: gateway.DefaultHeartbeatInterval.Milliseconds(),
+		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: c.heartbeatInterval.Milliseconds(),
 	})
 	c.service.connections.Store(c, nil)
 	defer c.service.connections.Delete(c)
@@ -93,7 +102,7 @@ func (c *connection) handleRequest(request *protocol.Request) (err error) {
 	case request.Type == protocol.TypeAuthenticate:
 		c.principal, err = c.service.Authenticator.Authenticate(request.Token)
 	case request.Type == protocol.TypePing:
-		c.send(&protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID})
+		c.send(new(protocol.NewPong(request.ID, time.Since(c.startTime))))
 	case !c.principal.IsAdmin && (len(c.principal.Identity) == 0 || request.Function == app.InsertRows):
 		err = fmt.Errorf("the caller may not send %s %s", request.Type, request.Function)
 	case request.Type == protocol.TypeMutation:
@@ -162,10 +171,13 @@ func (c *connection) flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !c.isWriting && len(c.lines) > 0 {
+		now := time.Now()
+		if now.Sub(c.renewalTime) >= c.heartbeatInterval/2 {
+			c.queueRenewal(now)
+		}
 		frame := frameBuffers.Get().(*bytes.Buffer)
 		frame.Reset()
 		_ = ws.WriteFrame(frame, ws.NewTextFrame(c.lines)) // a bytes.Buffer does not fail
-		now := time.Now()
 		c.lines, c.isWriting, c.lastWriteTime = c.lines[:0], true, now
 		c.mutex.Unlock()
 		_ = c.socket.SetWriteDeadline(now.Add(writeTimeout)) // Write reports a closed socket
@@ -195,15 +207,25 @@ func flushConnections(connections []*connection) {
 	writers.Wait()
 }
 
+// queueRenewal renews the client's lease. The service does not track how far each query lags, and so pays nothing for that: it
+// reports the start of its last query round. The caller holds the mutex.
+func (c *connection) queueRenewal(now time.Time) {
+	renewal := protocol.NewRenewal(now.Sub(c.startTime), c.service.roundTime.Load().Sub(c.startTime))
+	c.lines, c.renewalTime = protocol.AppendResponse(c.lines, &renewal), now
+}
+
 func (s *service) sendHeartbeats() error {
-	idleSince := time.Now().Add(heartbeatCheckInterval - gateway.DefaultHeartbeatInterval)
+	now := time.Now()
 	for key := range s.connections.Range {
 		c := key.(*connection)
 		c.mutex.Lock()
-		isIdle := c.lastWriteTime.Before(idleSince)
+		isIdle := now.Sub(c.lastWriteTime) > c.heartbeatInterval-heartbeatCheckInterval
+		if isIdle {
+			c.queueRenewal(time.Now())
+		}
 		c.mutex.Unlock()
 		if isIdle {
-			c.send(&protocol.Response{Type: protocol.TypeHeartbeat})
+			c.flush()
 		}
 	}
 	return nil

@@ -168,6 +168,7 @@ func (s *service) newQueryRound() func() error {
 		if ctx.Err() != nil {
 			return runs.Wait()
 		}
+		s.roundTime.Store(new(time.Now()))
 		position, topics, err := s.Store.TakeChanges(ctx)
 		if err != nil {
 			return fmt.Errorf("take changes: %w", err)

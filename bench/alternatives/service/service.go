@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,8 +61,9 @@ type service struct {
 	Config
 	ctx         context.Context
 	queries     queryTable
-	calls       chan *call // waiting for the next round
-	connections sync.Map   // the keys are *connection
+	calls       chan *call                // waiting for the next round
+	connections sync.Map                  // the keys are *connection
+	roundTime   atomic.Pointer[time.Time] // the start of the last query round
 
 	runCount, firstRunCount, readCount prometheus.Counter
 	subscriptionCount                  prometheus.Gauge
@@ -71,6 +73,7 @@ type service struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &service{Config: config, ctx: ctx, queries: newQueryTable(), calls: make(chan *call, maxQueuedCallCount)}
+	s.roundTime.Store(new(time.Now()))
 	routes := http.NewServeMux()
 	routes.HandleFunc(protocol.SyncPath, s.acceptConnection)
 	routes.Handle("/metrics", promhttp.HandlerFor(s.registerMetrics(), promhttp.HandlerOpts{}))

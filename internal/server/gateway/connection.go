@@ -28,6 +28,7 @@ type connection struct {
 	memory budget.Account // beside mutex, since each push changes both
 	mutex  sync.Mutex
 	output
+	lease lease
 	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription
@@ -66,7 +67,12 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, err, false)
 		return
 	}
-	c := &connection{gateway: g, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
+	granted, failure := newLease(request.URL.Query(), g.getTime())
+	if failure != nil {
+		WriteError(writer, failure, false)
+		return
+	}
+	c := &connection{gateway: g, lease: granted, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
 	c.acceptsParts = request.URL.Query().Get("parts") == "true"
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)
@@ -106,7 +112,7 @@ func (c *connection) open(stream net.Conn) error {
 	// Registering before the hello is written means that a client which has it is told of a drain once.
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
-		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds(),
+		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: c.lease.scaleTimeout(g.timeouts.Heartbeat).Milliseconds(),
 		DelayMillis: g.shedder.getReportedDelay().Milliseconds(), IsAvoided: g.shedder.isAvoided(g.getTime()), ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()
@@ -162,10 +168,7 @@ func (c *connection) HandleLine(line []byte) error {
 	case request.Type == protocol.TypeAuthenticate:
 		return c.handleToken(request.Token)
 	case request.Type == protocol.TypePing:
-		c.mutex.Lock()
-		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat, ID: min(request.ID, protocol.MaxInteger)})
-		c.hasRemainder = true
-		c.mutex.Unlock()
+		c.answerPing(request)
 	case request.Type == protocol.TypeProbed:
 		c.handleProbeResult(request.DelayMillis)
 	case !isCall && request.Type != protocol.TypeUnsubscribe && request.Type != protocol.TypeAdvance:
@@ -184,6 +187,20 @@ func (c *connection) HandleLine(line []byte) error {
 		return c.handleCall(request, failure)
 	}
 	return nil
+}
+
+func (c *connection) answerPing(ping *protocol.Request) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pong := protocol.NewPong(ping.ID, c.gateway.getTime()-c.lease.startTime)
+	if !c.lease.isRequested() {
+		pong.TimeMillis = 0
+	}
+	if ping.DelayMillis != 0 {
+		c.lease.delay = time.Duration(min(ping.DelayMillis, uint64(c.lease.maxStaleness.Milliseconds()))) * time.Millisecond
+	}
+	c.queueResponse(&pong)
+	c.hasRemainder, c.lease.isRenewalDue = true, true
 }
 
 // handleCall starts a subscription, query or mutation, or refuses it alone.
@@ -285,7 +302,7 @@ func (c *connection) subscribe(request *protocol.Request) *function.Error {
 		return failure
 	}
 	c.mutex.Lock()
-	c.subscriptions[s.id] = s
+	c.subscriptions[s.id], s.completeTime = s, c.gateway.getTime()
 	s.rebind(c, c.principal)
 	current, isSuspended := s.binding, c.isSuspended
 	c.mutex.Unlock()

@@ -60,7 +60,13 @@ func appendBody(buffer []byte, response *protocol.Response) []byte {
 	case response.Value != nil:
 		buffer = append(append(buffer, `{"value":`...), response.Value...)
 	default:
-		return append(buffer, encodeJSON(protocol.Response{Timestamp: response.Timestamp, IsEnded: response.IsEnded, Error: response.Error})...)
+		return append(buffer, encodeJSON(protocol.Response{
+			Timestamp: response.Timestamp, IsStale: response.IsStale, TimeMillis: response.TimeMillis, LagMillis: response.LagMillis,
+			IsEnded: response.IsEnded, Error: response.Error,
+		})...)
+	}
+	if response.IsStale {
+		buffer = append(buffer, `,"stale":true`...)
 	}
 	return append(strconv.AppendUint(append(buffer, `,"timestamp":`...), response.Timestamp, 10), '}')
 }

@@ -33,6 +33,7 @@ type eventStream struct {
 	principal auth.Principal
 	changed   chan struct{}
 	hasDeltas bool
+	lease     lease // only the request's goroutine uses it
 	memory    budget.Account
 	charge    budget.Charge // for the events that are being written
 
@@ -70,6 +71,12 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 		writeRefusal(writer, request, failure, principal.IsAdmin)
 		return
 	}
+	granted, failure := newLease(request.URL.Query(), g.getTime())
+	if failure != nil {
+		writeRefusal(writer, request, failure, principal.IsAdmin)
+		return
+	}
+	s.completeTime = granted.startTime
 	holder, amount := account{key: getIdentityKey(principal)}, s.getUsage()
 	amount[resourceConnections] = 1
 	if failure := g.admit(&holder, amount); failure != nil {
@@ -77,7 +84,7 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	defer g.limits.release(&holder, amount)
-	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), hasDeltas: hasDeltas, subscription: s}
+	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), hasDeltas: hasDeltas, lease: granted, subscription: s}
 	stream.memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
 	defer stream.memory.Close()
 	defer stream.memory.Release(&stream.charge)
@@ -117,7 +124,7 @@ func parseEventsRequest(request *http.Request) (s *subscription, hasDeltas bool,
 		return nil, false, newInvalidRequest("the query string is malformed: %.100v", err)
 	}
 	for name := range parameters {
-		if name != "function" && name != "args" && name != "deltas" {
+		if name != "function" && name != "args" && name != "deltas" && name != protocol.MaxStalenessParameter {
 			return nil, false, newInvalidRequest("the request has an unknown parameter %.40q", name)
 		}
 	}
@@ -162,7 +169,8 @@ func parseResumeToken(token string, call protocol.Call) *protocol.Resume {
 // subscription gets an error status.
 func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Request) {
 	timeouts := &e.gateway.timeouts
-	heartbeat := time.NewTimer(timeouts.Heartbeat)
+	interval := e.lease.scaleTimeout(timeouts.Heartbeat)
+	heartbeat := time.NewTimer(interval)
 	defer heartbeat.Stop()
 	var expired, drained <-chan time.Time
 	var moved <-chan struct{} // nil until the header is written
@@ -179,7 +187,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 			if hasStarted && (e.gateway.isRefusing.Load() || e.gateway.isIsolated.Load()) {
 				return
 			}
-			events = []byte(": heartbeat\n\n")
+			events, e.lease.isRenewalDue = []byte(": heartbeat\n\n"), true
 		case <-moved:
 			_ = writeWithTimeout(writer, []byte(retryEvent), timeouts.Write) // the stream ends in any case
 			return
@@ -213,7 +221,8 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 			return
 		}
 		e.memory.Release(&e.charge)
-		heartbeat.Reset(timeouts.Heartbeat)
+		now := e.gateway.getTime()
+		heartbeat.Reset(e.lease.getHeartbeatTime(now, interval) - now)
 	}
 }
 
@@ -227,10 +236,15 @@ func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
 	s := e.subscription
 	defer s.dropUnusedValues()
 	var response protocol.Response
+	emit := func(event protocol.Response) {
+		events = appendEvent(events, &event)
+		e.gateway.metrics.countUpdate(event.Type)
+	}
 	for e.finalFailure == nil && s.takeUpdate(&response, e.hasDeltas, e.principal.IsAdmin) {
 		if failure := reserveOutput(&e.memory, &e.charge, 0, len(events)+getPayloadBytes(&response)); failure != nil {
 			return events, failure
 		}
+		e.lease.admitUpdate(e.gateway, s, &response, emit)
 		if response.Type != protocol.TypeStale && s.sentLabel != 0 {
 			resume := protocol.Resume{Timestamp: s.sentLabel}
 			if s.sent != nil {
@@ -238,8 +252,11 @@ func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
 			}
 			events = fmt.Appendf(events, "id: %s\n", formatResumeToken(resume, s.calls[0]))
 		}
-		events = appendEvent(events, &response)
-		e.gateway.metrics.countUpdate(response.Type)
+		emit(response)
+	}
+	now := e.gateway.getTime()
+	if e.finalFailure == nil && len(events) > 0 && e.lease.needsRenewal(now) {
+		e.lease.renew(now, e.gateway.config.Scheduler.GetProgress(), map[uint64]*subscription{s.id: s}, emit)
 	}
 	return events, e.finalFailure
 }

@@ -154,7 +154,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	s := &testServer{t: t, store: store, catalog: &catalog, url: "http://" + listener.Addr().String()}
 	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, s}, pool)
 	s.Gateway = New(Config{
-		Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
+		Host: system, Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
 		Memory:         budget.New(1 << 30),
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})

@@ -7,7 +7,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,7 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/base/stage"
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -30,8 +31,10 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and MeasureDelays may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and MeasureDelays may be zero.
 type Config struct {
+	// Host is the clock of Scheduler.
+	Host          host.Host
 	Pool          *batch.Pool
 	Scheduler     *scheduler.Scheduler
 	Executor      *mutation.Executor
@@ -42,22 +45,12 @@ type Config struct {
 	CheckReadiness func() error
 	// MeasureDelays lets the Gateway move clients to other servers while this one is late.
 	MeasureDelays func() Delays
-	// HeartbeatInterval replaces DefaultHeartbeatInterval.
-	HeartbeatInterval time.Duration
-	TLSConfig         *tls.Config
-	Registerer        prometheus.Registerer
-	Logger            *slog.Logger
+	TLSConfig     *tls.Config
+	Registerer    prometheus.Registerer
+	Logger        *slog.Logger
 }
 
-// The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
-// costs a write, as much as a push. The default leaves them about half of the 2 s of a push to resume on another; see
-// journal/bugs/resume-after-silent-servers.md.
-const (
-	DefaultHeartbeatInterval = 800 * time.Millisecond
-	MinHeartbeatInterval     = 500 * time.Millisecond
-)
-
-// timeouts are a struct so that tests can shorten them.
+// timeouts are a struct so that tests can shorten them. A client's lease scales Heartbeat and Silence.
 type timeouts struct {
 	Request    time.Duration // of one query, or one attempt of a mutation
 	Tick       time.Duration // the longest delay of a label-only update
@@ -72,7 +65,7 @@ type timeouts struct {
 var defaultTimeouts = timeouts{
 	Request:    10 * time.Second,
 	Tick:       200 * time.Millisecond,
-	Heartbeat:  DefaultHeartbeatInterval,
+	Heartbeat:  protocol.GetHeartbeatInterval(protocol.DefaultMaxStaleness),
 	Silence:    40 * time.Second,
 	Write:      20 * time.Second,
 	Identity:   400 * time.Millisecond,
@@ -90,7 +83,6 @@ var (
 type Gateway struct {
 	config      Config
 	timeouts    timeouts
-	startTime   time.Time
 	limits      *limiter
 	descriptors descriptorQuota
 	idleSockets idleSockets
@@ -124,7 +116,6 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config:             config,
 		timeouts:           defaultTimeouts,
-		startTime:          time.Now(),
 		limits:             &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
 		descriptors:        newDescriptorQuota(getOpenFileLimit()),
 		promptFlushes:      flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
@@ -136,7 +127,6 @@ func New(config Config) *Gateway {
 		streamMoves:        make(chan struct{}),
 	}
 	g.labelFlushes.target = &g.lowPriorityFlushes
-	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}
 	g.headerMemory, g.adminMemory = newUploadMemory(config.Memory.GetLimitBytes()), newUploadMemory(config.Memory.GetLimitBytes())
@@ -229,5 +219,4 @@ func (g *Gateway) admit(holder *account, amount usage) *function.Error {
 	return g.limits.acquire(holder, amount)
 }
 
-// getTime returns the monotonic time since New.
-func (g *Gateway) getTime() time.Duration { return time.Since(g.startTime) }
+func (g *Gateway) getTime() time.Duration { return g.config.Host.Now() }

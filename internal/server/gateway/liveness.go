@@ -137,15 +137,20 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	readSilence := now - time.Duration(c.lastReadTime.Load())
 	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
 	c.mutex.Lock()
-	if min(readSilence, now-c.lastAcceptTime) >= timeouts.Silence { // a ping waits behind the backlog
+	interval, maxSilence := c.lease.scaleTimeout(timeouts.Heartbeat), max(timeouts.Silence, c.lease.scaleTimeout(timeouts.Silence))
+	if min(readSilence, now-c.lastAcceptTime) >= maxSilence { // a ping waits behind the backlog
 		c.queueClose("silent", ws.StatusPolicyViolation)
 	}
 	c.checkWriteTimeout(now)
-	remaining, isOpen = c.lastWriteTime+timeouts.Heartbeat-now, !c.isClosing
+	remaining, isOpen = c.lease.getHeartbeatTime(c.lastWriteTime, interval)-now, !c.isClosing
 	isHeartbeatDue := remaining < period && !c.isBlocked
 	if isHeartbeatDue {
-		remaining = timeouts.Heartbeat
+		remaining, c.lease.isRenewalDue = interval, true
 		c.gateway.metrics.heartbeats.Inc()
+	}
+	if c.lease.isRequested() {
+		remaining = min(remaining, c.lease.getDuration()/8) // any renewal may bring the next heartbeat forward
+	} else if isHeartbeatDue {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
 	}
 	if isRefusing {
@@ -157,7 +162,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	if urls != nil {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeServers, ServerURLs: urls})
 	}
-	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
+	isPingDue := min(readSilence, now-c.lastPingTime) >= maxSilence/2
 	if isPingDue {
 		c.lastPingTime = now
 		c.queueControlFrame(ws.NewPingFrame(nil))

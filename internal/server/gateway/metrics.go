@@ -58,7 +58,7 @@ func (m *metrics) countUpdate(updateType string) {
 		m.fullUpdates.Inc()
 	case protocol.TypeStale:
 		m.staleUpdates.Inc()
-	default:
+	case protocol.TypeError:
 		m.errorUpdates.Inc()
 	}
 }

@@ -302,7 +302,11 @@ func (c *connection) takeLines() *[]byte {
 
 func (c *connection) appendUpdates(buffer []byte) []byte {
 	var response protocol.Response
-	maxBytes := len(buffer) + maxBatchBytes
+	g, maxBytes := c.gateway, len(buffer)+maxBatchBytes
+	emit := func(line protocol.Response) {
+		buffer = c.appendResponse(buffer, &line)
+		g.metrics.countUpdate(line.Type)
+	}
 	if c.isBehind {
 		if withNotices := c.appendStaleNotices(buffer); len(withNotices) > len(buffer) {
 			buffer, maxBytes = withNotices, 0 // a browser would read them only with the end of the message
@@ -312,10 +316,14 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 		s := c.takeDirty()
 		for s.binding != nil && !c.isClosing && s.takeUpdate(&response, true, c.principal.IsAdmin) {
 			response.ID = s.id
-			buffer = c.appendResponse(buffer, &response)
-			c.gateway.metrics.countUpdate(response.Type)
+			c.lease.admitUpdate(g, s, &response, emit)
+			emit(response)
 		}
 		s.dropUnusedValues()
+	}
+	now := g.getTime()
+	if !c.isClosing && c.lease.needsRenewal(now) && (len(buffer) > maxHeaderBytes || c.lease.isRenewalDue) {
+		c.lease.renew(now, g.config.Scheduler.GetProgress(), c.subscriptions, emit)
 	}
 	if c.hasRemainder = (c.firstDirty != nil || c.lines != nil) && !c.isClosing; c.isClosing {
 		c.lines = nil // nothing may follow the close frame
@@ -333,6 +341,7 @@ func (c *connection) appendStaleNotices(buffer []byte) []byte {
 	c.nextStaleCheckTime = now + timeout/staleChecksPerTimeout
 	for s := c.firstDirty; s != nil && !c.isClosing; s = s.nextDirty {
 		if now >= s.staleTime && s.binding != nil && s.takeStaleNotice() {
+			s.isLeased = false
 			buffer = c.appendResponse(buffer, &protocol.Response{Type: protocol.TypeStale, ID: s.id})
 			c.gateway.metrics.countUpdate(protocol.TypeStale)
 		}

@@ -36,6 +36,7 @@ type subscriber interface {
 // subscription is a query, or a group of them, as one client sees it.
 type subscription struct {
 	slot
+	leaseState
 	id        uint64
 	isGroup   bool
 	isDirty   bool          // it is in its connection's list
@@ -52,6 +53,7 @@ type subscription struct {
 // schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
 type schedulerHandle interface {
 	Advance()
+	GetCompleteTime(*scheduler.Progress) time.Duration
 	Close()
 }
 
@@ -64,6 +66,7 @@ type binding struct {
 	isResumed    bool
 	handle       schedulerHandle // guarded by the subscriber's lock
 	advanceTimer *time.Timer     // likewise
+	hasResult    bool            // likewise
 	// restart starts another binding for the same caller. It is set if isResumed.
 	restart func(*binding)
 	// refusal is the last one that an earlier binding has reported.
@@ -226,6 +229,7 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp, timeLeft
 		return
 	}
 	s.dropUnusedValues()
+	b.hasResult = true
 	if label < s.awaitedLabel {
 		b.scheduleAdvance(s.awaitedLabel - label)
 	}

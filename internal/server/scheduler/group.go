@@ -42,6 +42,7 @@ type Group struct {
 	sink      GroupSink
 	members   []*groupMember
 	isClosed  atomic.Bool
+	heldSince atomic.Int64 // a time.Duration before every change that the members have got and the sink has not
 
 	// mutex serializes the calls to sink, and guards the fields below and those of the members.
 	mutex         sync.Mutex
@@ -87,6 +88,7 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 		return nil, function.NewError(errorcode.LimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
 	}
 	g := &Group{scheduler: s, sink: sink, barrierChange: noPendingChange, requiredChange: noPendingChange}
+	g.publishOldestChange()
 	subscriptions := make([]*Subscription, len(requests))
 	for index, request := range requests {
 		member := &groupMember{group: g, index: index}
@@ -129,7 +131,12 @@ func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pending pen
 	case changedAt > g.lastLabel:
 		g.barrierChange = g.barrierChange.merge(pending)
 	}
+	g.publishOldestChange()
 	g.scheduleCheck()
+}
+
+func (g *Group) publishOldestChange() {
+	g.heldSince.Store(int64(g.barrierChange.merge(g.requiredChange).since))
 }
 
 func (g *Group) scheduleCheck() {
@@ -169,6 +176,7 @@ func (m *groupMember) receiveResult(labeled labeledResult, pending pendingChange
 	if m.staleHolder != "" || m.failure != nil {
 		changedAt = labeled.label.Timestamp
 	}
+	pending.since = min(pending.since, m.subscription.GetCompleteTime(g.scheduler.GetProgress()))
 	g.recordChange(changedAt, labeled.label, pending)
 	m.observeResult(labeled.result)
 	m.latest, m.staleHolder, m.failure = labeled, "", nil
@@ -236,6 +244,7 @@ func (g *Group) advanceBarriers() {
 		timeLeft := g.scheduler.getTimeLeft(g.barrierChange)
 		g.lastLabel, g.isInterrupted, g.barrierChange = barrier, false, noPendingChange
 		g.sink.DeliverResults(results, barrier, timeLeft)
+		g.publishOldestChange()
 		for _, member := range g.members {
 			g.reportStatus(member) // the barrier may have begun before the member's report
 		}

@@ -628,23 +628,6 @@ func TestMemberThatChangesQueriesKeepsTheAgeOfItsCommit(t *testing.T) {
 	})
 }
 
-// If the server freezes now, its clients mark their results after clientSilence.
-func TestKnownIssueDelaysOfAServerAndOfItsSilenceAddUp(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		const clientSilence = 1050 * time.Millisecond
-		f.addSlowQuery(3 * time.Second)
-		r := f.subscribe(newRequest("slow", "a"))
-		sleepFor(10 * time.Second)
-		f.write("a", "1")
-		sleepFor(pushDeadline - clientSilence)
-		var violation error
-		if events := r.getEvents(); events[len(events)-1] != "stale" {
-			violation = fmt.Errorf("the subscriber has no notice %v after the commit", pushDeadline-clientSilence)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
 // A frontier from the start of a partition arrives before the rest of the feed, and before monitorStaleness has seen an answer of the oracle.
 func TestLabelFromBeforeAPartitionDoesNotEndStaleness(t *testing.T) {
 	for name, stampDelay := range map[string]time.Duration{"no answer": 5 * time.Second, "answer since the last check": 2510 * time.Millisecond} {

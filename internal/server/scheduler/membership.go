@@ -105,6 +105,8 @@ func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, class b
 	defer q.mutex.Unlock()
 	u.query, u.isWaiting = q, false
 	q.members = append(q.members, u)
+	u.hold.minLabel = max(stamp.Timestamp, q.current.label.Timestamp+1)
+	u.holdProgress(s.GetProgress(), u.startTime)
 	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
 	if q.state == queued && class.IsNewWork() { // a new subscriber waits neither for a herd nor for the backlog of another caller
 		s.pool.AddTo(batch.Route{Class: class, Cause: &q.profile.flow, Caller: u.request.Flow}, q)

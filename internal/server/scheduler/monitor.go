@@ -17,8 +17,9 @@ const (
 	// recentStampDelay is how long Scheduler.recent waits for the slowest frontier.
 	recentStampDelay = 250 * time.Millisecond
 	// probePeriod is how often a query that is parked on a stalled span runs anyway.
-	probePeriod       = 500 * time.Millisecond
-	oracleProbePeriod = 250 * time.Millisecond
+	probePeriod = 500 * time.Millisecond
+	// oracleProbePeriod is the resolution of Progress.Time.
+	oracleProbePeriod = 100 * time.Millisecond
 
 	// staleDelay and staleCheckPeriod sum to less than the push deadline of 2 s.
 	staleDelay       = 1500 * time.Millisecond
@@ -44,6 +45,7 @@ func (s *Scheduler) probeOracle() {
 		startTime := s.host.Now()
 		if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
 			s.lastProbe.Store(&timestampSample{stamp.Timestamp, startTime})
+			s.probeSignal.Notify()
 		}
 	}
 }
@@ -229,11 +231,16 @@ func notifyLateStarts(subscriptions []*Subscription, now time.Duration, holder s
 // visitQueries calls visit for each query, or each pending one, with no lock held. It may miss
 // those added meanwhile.
 func (s *Scheduler) visitQueries(isPendingOnly bool, visit func(*query)) {
+	s.visitCells(func(cell *queryCell) bool { return !isPendingOnly || cell.isPending.Load() }, visit)
+}
+
+// visitCells is visitQueries for the queries whose cell satisfies isSelected.
+func (s *Scheduler) visitCells(isSelected func(*queryCell) bool, visit func(*query)) {
 	var chunk []*query
 	for id, hasMore := 0, true; hasMore; chunk = chunk[:0] {
 		s.mutex.Lock()
 		for endID := min(id+sweepChunkSize, len(s.queries)); id < endID; id++ {
-			if q := s.queries[id]; q != nil && (!isPendingOnly || s.cells.getCell(uint32(id)).isPending.Load()) {
+			if q := s.queries[id]; q != nil && isSelected(s.cells.getCell(uint32(id))) {
 				chunk = append(chunk, q)
 			}
 		}

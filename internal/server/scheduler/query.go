@@ -22,6 +22,8 @@ const (
 type queryCell struct {
 	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
 	changedAt atomic.Uint64
+	// settledLabel is the label of the last refresh that has delivered its result and registered its read set.
+	settledLabel atomic.Uint64
 	// isPending is false only if the query is idle and owes its members no label.
 	isPending atomic.Bool
 	// The oldest and the newest change that await the pass of a herd, or nil. A query is in one pass at a time, however many
@@ -39,6 +41,7 @@ func (c *queryCells) resetCell(id uint32) *queryCell {
 	}
 	cell := c.getCell(id)
 	cell.changedAt.Store(0)
+	cell.settledLabel.Store(0)
 	return cell
 }
 

@@ -275,6 +275,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		return
 	}
 	s.recordPush(q, label)
+	q.cell.settledLabel.Store(label.Timestamp)
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest

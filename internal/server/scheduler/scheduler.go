@@ -64,7 +64,9 @@ type Scheduler struct {
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
 	overdue   atomic.Uint64                   // of monitorStaleness: a commit at or below it may be older than staleDelay
 	// samples are the answers of the oracle that monitorStaleness retains, oldest first. There is at least one.
-	samples atomic.Pointer[[]*timestampSample]
+	samples     atomic.Pointer[[]*timestampSample]
+	probeSignal host.Signal // follows each change of lastProbe
+	progress    atomic.Pointer[Progress]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.
@@ -115,6 +117,8 @@ func New(config Config) *Scheduler {
 	s.isStalled = s.cache.IsStalled
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.samples.Store(&[]*timestampSample{s.lastProbe.Load()})
+	s.probeSignal = s.host.NewSignal()
+	s.progress.Store(&Progress{Time: s.startTime, number: 1, samples: []timestampSample{*s.lastProbe.Load()}})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
 	s.deploys.Store(new([]deploy))
@@ -124,6 +128,7 @@ func New(config Config) *Scheduler {
 	s.host.Go(s.serveStampRequests)
 	s.host.Go(s.monitorParked)
 	s.host.Go(s.probeOracle)
+	s.host.Go(s.sweepProgress)
 	s.host.Go(s.monitorStaleness)
 	return s
 }

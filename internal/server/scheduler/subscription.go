@@ -84,6 +84,7 @@ type Subscription struct {
 	status    StatusSink
 	startTime time.Duration
 	isClosed  atomic.Bool
+	hold      progressHold
 
 	// query is nil before admission and after Close. A change holds both Scheduler.mutex and the
 	// query's mutex, which guards the next two fields.

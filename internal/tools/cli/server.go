@@ -15,7 +15,6 @@ import (
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
-	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/typescript"
 )
 
@@ -39,8 +38,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
-	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
-		"longest silence toward a client, which moves to another server shortly after it; shorter costs more CPU per idle connection")
+	flags.Duration("heartbeat-interval", 0, "")
+	_ = flags.MarkDeprecated("heartbeat-interval", "it has no effect; heartbeats follow each client's maxStalenessMs") // the flag exists
 	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
 	flags.Var(&f.memory.clients, "client-memory", "memory for the requests, results and buffers of clients (default: a third of --memory without the cache)")
 }
@@ -49,9 +48,6 @@ func (f *serverFlags) register(command *cobra.Command) {
 func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
 	config = f.config
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
-	if config.HeartbeatInterval < gateway.MinHeartbeatInterval {
-		return config, fmt.Errorf("--heartbeat-interval must be at least %v, got %v", gateway.MinHeartbeatInterval, config.HeartbeatInterval)
-	}
 	if err := f.memory.resolveForServer(); err != nil {
 		return config, err
 	}

@@ -4,6 +4,7 @@ import { ClusterStorage, hashServerUrls } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
 import { callIsolated, createAbortError, createIdentityChangeError, ReadsetError, toError } from "./errors.js";
 import { createIdentity, type Auth, type Identity } from "./identity.js";
+import { checkMaxStaleness } from "./lease.js";
 import { MutationQueue } from "./mutations.js";
 import { OptimisticLayer, type OptimisticStore } from "./optimistic.js";
 import {
@@ -59,6 +60,11 @@ export interface ClientOptions {
    * the client connects only to `urls`.
    */
   isTrustedServer?: (url: URL) => boolean;
+  /**
+   * The age of a missing commit from which a result is stale, from 1,000 to 3,600,000. A larger value needs fewer
+   * heartbeats, and makes the client wait longer for a silent server. Default: 2,000.
+   */
+  maxStalenessMs?: number;
   /** The signed-in user, as in `Auth`. A client with `getToken` and a `storage` needs it to mutate. */
   user?: string | undefined;
   /** Omit it for an anonymous caller. */
@@ -107,11 +113,12 @@ export class ReadsetClient {
     const urls: readonly string[] = typeof options.urls === "string" ? [options.urls] : options.urls;
     this.#identity = createIdentity(user === undefined ? getToken : { user, getToken: getToken! });
     const servers = new ServerList(urls, options);
+    const maxStalenessMs = checkMaxStaleness(options.maxStalenessMs);
     const serverHashes = hashServerUrls(urls);
     const reportStorageError = (storageError: Error | undefined) => this.#updateState({ storageError });
     const clusterStorage = storage === null ? undefined : new ClusterStorage(storage, serverHashes, reportStorageError);
     this.#storesMutations = clusterStorage !== undefined && !clusterStorage.unlockedItems;
-    this.#connection = new Connection(servers, this.#identity.getToken, {
+    this.#connection = new Connection(servers, maxStalenessMs, this.#identity.getToken, {
       handleIdentity: (key) => this.#handleIdentity(key),
       handleConnect: () => {
         this.#registry.handleConnect();
@@ -126,7 +133,7 @@ export class ReadsetClient {
         this.#updateState({ status: "connecting", error });
         this.#registry.notifyObservers();
       },
-      handleDelayChange: () => this.#registry.handleDelayChange(),
+      handleLeaseChange: () => this.#registry.handleLeaseChange(),
       handleLine: (line, text) => {
         this.#queries.handleLine(line);
         this.#mutations.handleLine(line);

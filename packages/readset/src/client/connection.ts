@@ -1,9 +1,16 @@
 import { getBackoffMs } from "./backoff.js";
-import { DelayMonitor } from "./delay.js";
 import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS, probeServers } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
-import { Path } from "./path.js";
-import { decodeError, type AddressedLine, type ClientLine, type ConnectionLine, type HelloLine } from "./protocol.js";
+import { Lease, LeaseClock } from "./lease.js";
+import { MIN_PATH_PING_ID, Path } from "./path.js";
+import {
+  decodeError,
+  type AddressedLine,
+  type ClientLine,
+  type ConnectionLine,
+  type HeartbeatLine,
+  type HelloLine,
+} from "./protocol.js";
 import type { Server, ServerList } from "./servers.js";
 import { fetchToken, getIdentityKey, type GetToken } from "./token.js";
 import { Watchdog } from "./watchdog.js";
@@ -15,6 +22,8 @@ const MIN_FAILBACK_DELAY_MS = 10_000;
 const MAX_FAILBACK_DELAY_MS = 70_000;
 /** The highest delay of a server that has room. A delay includes the round trip of most of its clients. */
 const MAX_ROOM_DELAY_MS = 500;
+/** A server drops a client that sends nothing for 40 s, and its own pings wait behind a long download. */
+const KEEPALIVE_INTERVAL_MS = 10_000;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
@@ -31,13 +40,13 @@ export interface ConnectionListener {
   handleConnect(): void;
   /** Reports each lost connection and each failed attempt. `isFailure` is false for a change of identity. */
   handleDisconnect(cause: Error, isFailure: boolean): void;
-  /** `isDelayed` has changed. */
-  handleDelayChange(): void;
+  /** `isLapsed` may have changed. */
+  handleLeaseChange(): void;
   /** Throws if the line violates the protocol, which ends the connection. */
   handleLine(line: AddressedLine, text: string): void;
 }
 
-type TimerName = "reconnect" | "authentication" | "token" | "failback";
+type TimerName = "reconnect" | "authentication" | "token" | "failback" | "lease";
 
 /** One attempt to connect, and the connection that results. Events of an attempt that is not current are ignored. */
 interface Attempt {
@@ -49,7 +58,8 @@ interface Attempt {
   refreshDelayMs?: number | undefined;
   isRefreshing?: boolean;
   connectedAt?: number;
-  delayMonitor?: DelayMonitor;
+  lease?: Lease;
+  lastKeepaliveMs: number;
   unsentText: string;
   /** Of the successors that were down or no better. */
   skipCount: number;
@@ -62,8 +72,9 @@ export class Connection {
   readonly #servers: ServerList;
   readonly #listener: ConnectionListener;
   readonly #timers = new Map<TimerName, ReturnType<typeof setTimeout>>();
-  readonly #path = new Path();
-  readonly #watchdog = new Watchdog(this.#path);
+  readonly #path: Path;
+  readonly #watchdog: Watchdog;
+  readonly clock = new LeaseClock();
   #getToken: GetToken | undefined;
   #attempt: Attempt | undefined;
   /** The open probe that ended the last attempt, until the next attempt takes it. */
@@ -74,7 +85,14 @@ export class Connection {
   #failureCount = 0;
   #needsFreshToken = false;
 
-  constructor(servers: ServerList, getToken: GetToken | undefined, listener: ConnectionListener) {
+  constructor(
+    servers: ServerList,
+    maxStalenessMs: number,
+    getToken: GetToken | undefined,
+    listener: ConnectionListener,
+  ) {
+    this.#path = new Path(maxStalenessMs);
+    this.#watchdog = new Watchdog(this.#path);
     this.#servers = servers;
     this.#server = servers.first;
     this.#getToken = getToken;
@@ -90,9 +108,14 @@ export class Connection {
     return this.#attempt?.connectedAt !== undefined;
   }
 
-  /** The connection is open, but its updates may be late. */
-  get isDelayed(): boolean {
-    return this.#attempt?.delayMonitor?.isDelayed ?? false;
+  /** The connection is open, but its lease has expired. */
+  get isLapsed(): boolean {
+    return this.clock.readMs() >= this.expiryMs;
+  }
+
+  /** The end of the lease, on `clock`. Without a connection, results are marked stale instead. */
+  get expiryMs(): number {
+    return this.#attempt?.lease?.expiryMs ?? Infinity;
   }
 
   /** Sends `line` with the others of this microtask. While disconnected it is dropped. */
@@ -129,7 +152,6 @@ export class Connection {
     const attempt = this.#attempt;
     this.#attempt = undefined;
     attempt?.lifetime.abort();
-    attempt?.delayMonitor?.stop();
     attempt?.dialed?.close();
     this.#successor?.close();
     this.#successor = undefined;
@@ -140,6 +162,7 @@ export class Connection {
       lifetime: new AbortController(),
       token: "",
       unsentText: "",
+      lastKeepaliveMs: this.clock.readMs(),
       skipCount: 0,
       isProbing: false,
       isMoving: false,
@@ -173,7 +196,10 @@ export class Connection {
   #useSocket(attempt: Attempt, dialed: DialedSocket): void {
     attempt.dialed = dialed;
     this.#server = dialed.server;
-    if (attempt.token !== "") dialed.send(JSON.stringify({ type: "authenticate", token: attempt.token }));
+    attempt.lease = new Lease(this.#path.maxStalenessMs);
+    const lines: ClientLine[] = [attempt.lease.createPing(this.clock.readMs(), 0)];
+    if (attempt.token !== "") lines.push({ type: "authenticate", token: attempt.token });
+    dialed.send(lines.map((line) => JSON.stringify(line)).join("\n"));
     this.#setTimer("authentication", DIAL_TIMEOUT_MS + this.#path.allowanceMs, () => {
       this.#failOver(attempt, new Error(`${this.url} did not answer the token`));
     });
@@ -186,12 +212,15 @@ export class Connection {
         dialed.close(PROTOCOL_ERROR);
         this.#failOver(attempt, new Error(`protocol violation by ${this.url}: ${toError(cause).message}`, { cause }));
       }
-      if (this.#attempt === attempt) attempt.delayMonitor?.recordMessage(data.length);
-      if (this.#attempt === attempt) this.#watchdog.recordMessage();
+      handlePart();
     };
     const handlePart = (): void => {
       if (this.#attempt !== attempt) return;
-      attempt.delayMonitor?.recordPart();
+      const nowMs = this.clock.readMs();
+      if (nowMs - attempt.lastKeepaliveMs >= KEEPALIVE_INTERVAL_MS && this.isLapsed) {
+        attempt.lastKeepaliveMs = nowMs;
+        this.send({ type: "ping" });
+      }
       this.#watchdog.recordMessage();
     };
     dialed.listen(handleMessage, handlePart, () =>
@@ -203,18 +232,14 @@ export class Connection {
     const line = JSON.parse(text) as AddressedLine | ConnectionLine;
     if (line.type === "heartbeat") {
       // The answer to a ping may precede a large result, and so says nothing about how long messages take.
-      if (line.id === undefined) {
-        attempt.delayMonitor?.recordHeartbeat();
-        return this.#watchdog.recordHeartbeat();
-      }
-      this.#path.recordPong(line.id);
-      attempt.delayMonitor?.recordPong(line.id);
+      if (line.id === undefined) this.#watchdog.recordUpdate();
+      else if (line.id >= MIN_PATH_PING_ID) this.#path.recordPong(line.id);
+      this.#recordHeartbeat(attempt, attempt.lease!, line);
       return;
     }
     if (line.id !== undefined) {
       this.#watchdog.recordUpdate();
-      attempt.delayMonitor?.checkDelay(); // it may call listeners, which may end the attempt
-      if (this.#attempt === attempt) this.#listener.handleLine(line, text);
+      this.#listener.handleLine(line, text);
       return;
     }
     switch (line.type) {
@@ -249,17 +274,25 @@ export class Connection {
     }
   }
 
+  #recordHeartbeat(attempt: Attempt, lease: Lease, line: HeartbeatLine): void {
+    const [nowMs, previousExpiryMs] = [this.clock.readMs(), lease.expiryMs];
+    const ping = lease.recordHeartbeat(nowMs, line);
+    if (ping) attempt.dialed?.send(JSON.stringify(ping));
+    if (nowMs >= previousExpiryMs || lease.expiryMs < previousExpiryMs) this.#checkLease(lease, true);
+  }
+
+  /** Runs again at the expiry of `lease`, which renewals have usually extended by then. */
+  #checkLease(lease: Lease, hasChanged: boolean): void {
+    const remainingMs = lease.expiryMs - this.clock.readMs();
+    if (remainingMs > 0) this.#setTimer("lease", remainingMs, () => this.#checkLease(lease, false));
+    if (hasChanged || remainingMs <= 0) this.#listener.handleLeaseChange();
+  }
+
   #markConnected(attempt: Attempt): void {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
     clearTimeout(this.#timers.get("authentication"));
     const { heartbeatIntervalMs } = attempt.dialed!.hello;
-    attempt.delayMonitor = new DelayMonitor(
-      heartbeatIntervalMs,
-      this.#path,
-      (line) => this.send(line),
-      () => this.#listener.handleDelayChange(),
-    );
     this.#watchdog.start({
       heartbeatIntervalMs,
       sendPing: () => this.send(this.#path.createPing()),

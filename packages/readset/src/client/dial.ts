@@ -33,14 +33,19 @@ export class DialedSocket {
   /** The parts of an incomplete message. */
   readonly #parts: string[] = [];
 
-  private constructor(readonly server: Server) {
-    this.#socket = new WebSocket(`${server.url.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync?parts=true`);
+  private constructor(
+    readonly server: Server,
+    maxStalenessMs: number,
+  ) {
+    this.#socket = new WebSocket(
+      `${server.url.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync?parts=true&maxStalenessMs=${maxStalenessMs}`,
+    );
     this.#socket.binaryType = "arraybuffer";
   }
 
-  static async dial(server: Server, timeoutMs: number, signal: AbortSignal): Promise<DialedSocket> {
+  static async dial(server: Server, path: Path, timeoutMs: number, signal: AbortSignal): Promise<DialedSocket> {
     signal.throwIfAborted();
-    const [startedAt, dialed] = [performance.now(), new DialedSocket(server)];
+    const [startedAt, dialed] = [performance.now(), new DialedSocket(server, path.maxStalenessMs)];
     const close = () => dialed.close();
     signal.addEventListener("abort", close);
     try {
@@ -145,7 +150,12 @@ function dialFirstAvailable(
       clearTimeout(timer);
       timer = setTimeout(continueDialing, delayMs + 2 * path.roundTripMs);
       try {
-        const dialed = await DialedSocket.dial(remaining.shift()!, DIAL_TIMEOUT_MS + path.allowanceMs, dial.signal);
+        const dialed = await DialedSocket.dial(
+          remaining.shift()!,
+          path,
+          DIAL_TIMEOUT_MS + path.allowanceMs,
+          dial.signal,
+        );
         if (dial.signal.aborted) dialed.close();
         resolve(dialed);
         stopDialing();
@@ -217,7 +227,7 @@ export async function dialBestServer(
       continue;
     }
     const timeoutMs = CANDIDATE_TIMEOUT_MS + 2 * first.handshakeMs;
-    const other = await DialedSocket.dial(candidate, timeoutMs, signal).catch(() => undefined);
+    const other = await DialedSocket.dial(candidate, path, timeoutMs, signal).catch(() => undefined);
     if (other && !other.hello.avoid) {
       first.close();
       return other;

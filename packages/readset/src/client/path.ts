@@ -1,5 +1,3 @@
-import type { ClientLine } from "./protocol.js";
-
 /**
  * On a path of up to this round trip, TCP repairs a loss before the client leaves a silent server. Each further
  * millisecond allows `ALLOWANCE_FACTOR` more of silence, up to `MAX_ALLOWANCE_MS`. See journal/slow-paths.md.
@@ -12,6 +10,8 @@ const MAX_FAILED_DIAL_COUNT = 3;
 /** While the path is slow, pings look for an improvement at intervals that double between these. */
 const MIN_PING_INTERVAL_MS = 500;
 const MAX_PING_INTERVAL_MS = 16_000;
+/** Above the ids of the pings of a lease. */
+export const MIN_PATH_PING_ID = 2 ** 40;
 
 /**
  * Estimates the round trip of the client's own network. Only a handshake raises the estimate, and any faster ping lowers
@@ -22,6 +22,8 @@ export class Path {
   #failedDialCount = 0;
   #pingIntervalMs = 0;
   #nextPingAt = 0;
+
+  constructor(readonly maxStalenessMs = 2000) {}
 
   get roundTripMs(): number {
     return this.#roundTripMs;
@@ -46,8 +48,8 @@ export class Path {
   }
 
   /** Returns a ping whose id is its time. */
-  createPing(): Extract<ClientLine, { type: "ping" }> {
-    return { type: "ping", id: 1 + Math.floor(performance.now()) };
+  createPing(): { type: "ping"; id: number } {
+    return { type: "ping", id: MIN_PATH_PING_ID + Math.floor(performance.now()) };
   }
 
   recordPong(id: number): void {
@@ -65,5 +67,5 @@ export class Path {
 
 /** Returns the time since `Path.createPing` returned `id`. */
 export function getPingAgeMs(id: number): number {
-  return performance.now() - (id - 1);
+  return performance.now() - (id - MIN_PATH_PING_ID);
 }

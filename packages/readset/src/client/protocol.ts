@@ -16,11 +16,24 @@ export interface Call {
   args: unknown;
 }
 
+export interface PingLine {
+  type: "ping";
+  id?: number;
+  delayMs?: number;
+}
+
+export interface HeartbeatLine {
+  type: "heartbeat";
+  id?: number;
+  timeMs?: number;
+  lagMs?: number;
+}
+
 export type ClientLine =
   | { type: "authenticate"; token: string }
   | ({ type: "subscribe"; id: number; resume?: { timestamp: number; hash?: string } } & (Call | { group: Call[] }))
   | { type: "unsubscribe"; id: number }
-  | { type: "ping"; id: number }
+  | PingLine
   | { type: "probed"; delayMs: number }
   | { type: "advance"; id: number; timestamp: number }
   | ({ type: "query"; id: number } & Call)
@@ -36,13 +49,14 @@ export interface ErrorBody {
 }
 
 /** A line about one subscription or request. */
-export type AddressedLine =
+export type AddressedLine = { stale?: boolean } & (
   | { type: "result"; id: number; timestamp: number; value: unknown }
   | { type: "delta"; id: number; timestamp: number; splices: (number | string)[] }
   | { type: "unchanged"; id: number; timestamp: number }
   | { type: "stale"; id: number; timestamp?: undefined }
   | { type: "reply"; id: number; timestamp: number; value: unknown }
-  | { type: "error"; id: number; timestamp?: number; ended?: boolean; error: ErrorBody };
+  | { type: "error"; id: number; timestamp?: number; ended?: boolean; error: ErrorBody }
+);
 
 export interface HelloLine {
   type: "hello";
@@ -54,7 +68,7 @@ export interface HelloLine {
 }
 
 export type ConnectionLine =
-  | { type: "heartbeat"; id?: number }
+  | HeartbeatLine
   | ({ id?: undefined } & (
       | HelloLine
       | { type: "authenticated"; expiresInMs?: number }

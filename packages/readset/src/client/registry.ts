@@ -10,10 +10,11 @@ import { View, ViewObserver } from "./view.js";
 const MAX_PINNED_MS = 1500;
 /** A frozen subscription is stale this long after its source has changed, since the server may have used the time above. */
 const MAX_SUPERSEDED_MS = 400;
-/** Late updates reach listeners after this time, in which buffered ones replace them. A slow listener thus catches up. */
-const LATE_NOTIFICATION_DELAY_MS = 20;
-/** Listeners of late updates and of a recovery yield after this time. Otherwise they could cause the next stale state. */
-const MAX_NOTIFICATION_BATCH_MS = 100;
+/**
+ * While the lease has lapsed, listeners are called after this time, in which buffered messages can renew it and replace
+ * late updates. Slow listeners thus catch up, and cannot cause the next lapse.
+ */
+const LAPSE_NOTIFICATION_DELAY_MS = 20;
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
@@ -24,9 +25,7 @@ export class SubscriptionRegistry {
   #isOffline = false;
   /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
-  /** Their observers await `#notifyNextBatch`. */
-  readonly #pendingViews = new Set<View>();
-  #lateNotificationTimer: ReturnType<typeof setTimeout> | undefined;
+  #notificationTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly connection: Connection,
@@ -93,19 +92,16 @@ export class SubscriptionRegistry {
     if (!stream) return;
     stream.handleLine(line, text);
     const view = this.#viewsByStream.get(stream)!;
-    if (!this.connection.isDelayed) return this.#refreshViews([view]);
+    if (!this.connection.isLapsed) return this.#refreshViews([view]);
     view.updateState(this.#layers);
-    this.#pendingViews.add(view);
-    this.#scheduleNextBatch();
+    this.#scheduleNotification();
   }
 
-  handleDelayChange(): void {
-    if (this.connection.isDelayed) return this.#refreshViews([...this.#viewsByStream.values()]);
-    for (const view of this.#viewsByStream.values()) {
-      view.updateState(this.#layers);
-      this.#pendingViews.add(view);
-    }
-    this.#notifyNextBatch();
+  handleLeaseChange(): void {
+    if (this.connection.isLapsed) return this.#scheduleNotification();
+    clearTimeout(this.#notificationTimer);
+    this.#notificationTimer = undefined;
+    this.#refreshViews([...this.#viewsByStream.values()]);
   }
 
   handleConnect(): void {
@@ -136,8 +132,7 @@ export class SubscriptionRegistry {
   }
 
   close(): void {
-    clearTimeout(this.#lateNotificationTimer);
-    this.#pendingViews.clear();
+    clearTimeout(this.#notificationTimer);
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
@@ -189,22 +184,11 @@ export class SubscriptionRegistry {
     this.#pruneLayers();
   }
 
-  #scheduleNextBatch(): void {
-    this.#lateNotificationTimer ??= setTimeout(() => {
-      this.#lateNotificationTimer = undefined;
-      this.#notifyNextBatch();
-    }, LATE_NOTIFICATION_DELAY_MS);
-  }
-
-  #notifyNextBatch(): void {
-    const deadline = performance.now() + MAX_NOTIFICATION_BATCH_MS;
-    for (const view of this.#pendingViews) {
-      this.#pendingViews.delete(view);
-      this.notifyObservers([view]);
-      if (performance.now() >= deadline) break;
-    }
-    if (this.#pendingViews.size > 0) this.#scheduleNextBatch();
-    this.#pruneLayers();
+  #scheduleNotification(): void {
+    this.#notificationTimer ??= setTimeout(() => {
+      this.#notificationTimer = undefined;
+      this.#refreshViews([...this.#viewsByStream.values()]);
+    }, LAPSE_NOTIFICATION_DELAY_MS);
   }
 
   #pruneLayers(): void {

@@ -17,6 +17,8 @@ export type Snapshot = {
   timestamp: number;
   /** It includes every commit that was acknowledged before the stream sent its `subscribe` line of this number. */
   generation: number;
+  /** The end of the lease that was in force when another value replaced this one. Snapshots of one value share it. */
+  expiry: { timeMs: number };
 } & Outcome;
 
 type Outcome = { values: readonly unknown[]; thrown?: undefined } | { values?: undefined; thrown: ReadsetError };
@@ -47,6 +49,7 @@ export class Stream {
   #staleTimestamp = -1;
   /** The exact text of the value of `snapshot`. */
   #valueBytes: Uint8Array | undefined;
+  #expiry: Snapshot["expiry"] = { timeMs: Infinity };
   #isSent = false;
   #isClosed = false;
   #failureCount = 0;
@@ -70,7 +73,12 @@ export class Stream {
 
   /** Reports whether the stream has been stale since it had the label `timestamp`. */
   isStaleAt(timestamp = this.#timestamp): boolean {
-    return timestamp <= this.#staleTimestamp || this.connection.isDelayed;
+    return timestamp <= this.#staleTimestamp;
+  }
+
+  /** Reports whether the lease of `snapshot` has ended. It reads the clock. */
+  hasExpired(snapshot: Snapshot): boolean {
+    return this.connection.clock.readMs() >= Math.min(snapshot.expiry.timeMs, this.connection.expiryMs);
   }
 
   markStale(): void {
@@ -135,6 +143,7 @@ export class Stream {
   handleLine(line: AddressedLine, text: string): void {
     if (line.id === this.#renewal?.id) this.#handleRenewalLine(this.#renewal, line, text);
     else this.#applyLine(line, text);
+    if (line.stale && line.id === this.#id) this.markStale();
     if (line.timestamp !== undefined) this.sendSubscribe();
   }
 
@@ -242,8 +251,17 @@ export class Stream {
   }
 
   #setSnapshot(timestamp: number, outcome: Outcome): void {
-    if (this.connection.isDelayed) this.markStale(); // a pin may hold the previous snapshot beyond the delay
-    this.snapshot = { ...outcome, timestamp, generation: this.#renewal?.snapshot.generation ?? this.#generation };
+    if (!("expiry" in outcome) || outcome.expiry !== this.#expiry) {
+      this.#expiry.timeMs = this.connection.expiryMs;
+      this.#expiry = { timeMs: Infinity };
+    }
+    const expiry = this.#expiry;
+    this.snapshot = {
+      ...outcome,
+      timestamp,
+      expiry,
+      generation: this.#renewal?.snapshot.generation ?? this.#generation,
+    };
     this.failure = undefined;
     this.#timestamp = timestamp;
     if (!this.#renewal) this.#failureCount = 0;

@@ -178,7 +178,8 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
   }
 
   #getViewState(): View["state"] {
-    const { state, snapshot, stream } = this.view;
+    const { snapshot, stream } = this.view;
+    const state = snapshot && stream.hasExpired(snapshot) ? { ...this.view.state, isStale: true } : this.view.state;
     if (!snapshot || snapshot.generation >= this.requiredGeneration) return state;
     const isDelayed = state.isStale || stream.isRenewalDelayed || this.#viewState.isStale;
     return isDelayed ? { ...state, isStale: true } : { ...LOADING_STATE, timestamp: this.#viewState.timestamp };

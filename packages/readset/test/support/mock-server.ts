@@ -25,6 +25,8 @@ export class MockConnection {
         if (line.type === "ping") {
           this.pingCount++;
           this.lastPingId = line.id;
+          if (this.pingCount === 1)
+            socket.send(JSON.stringify({ type: "heartbeat", id: line.id, timeMs: 1, lagMs: 1 }));
         } else if (line["function"] === "#requestIdProbe") {
           const isExpired = Date.now() - getRequestTimeMs(String(line["requestId"])) > this.retentionMs;
           socket.send(JSON.stringify(makeErrorLine(line.id, isExpired ? "request_expired" : "not_found")));
@@ -55,6 +57,9 @@ export class MockConnection {
   }
 }
 
+/** A mock server renews a lease only once, so `createClient` gives its clients the longest. */
+const mockUrls = new Set<string>();
+
 /** Each connection gets the fields that `hello` then has. */
 export async function startMockServer(t: TestContext, hello: object = {}) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
@@ -70,15 +75,19 @@ export async function startMockServer(t: TestContext, hello: object = {}) {
     for (const socket of server.clients) socket.terminate();
     server.close();
   });
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  mockUrls.add(url);
+  t.after(() => mockUrls.delete(url));
   return {
-    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    url,
     countConnections: () => connectionCount,
     accept: () => waitUntil(() => unaccepted.shift()),
   };
 }
 
 export function createClient(t: TestContext, options: ClientOptions): ReadsetClient {
-  const client = new ReadsetClient({ shuffle: false, ...options });
+  const isMock = [options.urls].flat().some((url) => mockUrls.has(url));
+  const client = new ReadsetClient({ shuffle: false, ...(isMock && { maxStalenessMs: 3_600_000 }), ...options });
   t.after(() => client.close());
   return client;
 }

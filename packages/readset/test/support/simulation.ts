@@ -223,8 +223,17 @@ export class Simulation {
       socket.readyState = ModelSocket.CLOSED;
       sendDown(() => socket.onclose?.());
     };
+    const sendHeartbeat = (id?: number) => {
+      sendLine({ type: "heartbeat", id, timeMs: Math.ceil(this.#timeMs) + 1, lagMs: 2 });
+    };
+    // Only a model with subscriptions needs a lease.
+    const renewLease = () => {
+      if (!session || socket.readyState !== ModelSocket.OPEN) return;
+      sendHeartbeat();
+      this.runAfter(800, renewLease);
+    };
     const handleLine = (line: RequestLine) => {
-      if (line.type === "ping") return sendLine({ type: "heartbeat", id: line.id });
+      if (line.type === "ping") return sendHeartbeat(line.id);
       if (line.type === "authenticate") {
         user = line.token;
         return sendLine({ type: "authenticated" });
@@ -244,6 +253,7 @@ export class Simulation {
     if (!this.isOnline) return disconnect();
     this.#disconnects.add(disconnect);
     sendLine({ type: "hello", version: 1, heartbeatIntervalMs: 3600_000 });
+    renewLease();
   }
 
   /** The app has the functions "m:...". */

@@ -4,7 +4,7 @@ const TIMEOUT_MS = 60_000;
 
 /** Polls `check` until it returns something truthy, and returns that. */
 export async function waitUntil<T>(check: () => T | Promise<T>): Promise<NonNullable<Exclude<T, false>>> {
-  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await setTimeout(5)) {
+  for (const deadline = process.uptime() + TIMEOUT_MS / 1000; process.uptime() < deadline; await setTimeout(5)) {
     const result = await check();
     if (result) return result as NonNullable<Exclude<T, false>>;
   }

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"math"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+// The clocks of a client and a server may drift apart by one part in driftDivisor.
+const driftDivisor = 1000
+
+// expired is below every time of a clock.
+const expired = math.MinInt64
+
+// lease computes until when the results of one connection are current, and when to ping. It does no I/O. Its times are
+// milliseconds. "Freshness" in docs/protocol.md specifies it, with test vectors.
+type lease struct {
+	maxStaleness int64
+	// When the server's clock showed anchorServerTime, the client's showed at least anchorTime.
+	anchorTime, anchorServerTime int64
+	completeTime                 int64 // of the last renewal, on the server's clock
+	hasAnchor, hasRenewal        bool
+
+	pingID                  uint64
+	pingTime, reportedDelay int64
+	isPingPending           bool
+}
+
+// toClientTime rounds down.
+func (l *lease) toClientTime(serverTime int64) int64 {
+	elapsed := serverTime - l.anchorServerTime
+	return l.anchorTime + elapsed - (max(elapsed, -elapsed)+driftDivisor-1)/driftDivisor
+}
+
+// getExpiry returns the time from which results are stale.
+func (l *lease) getExpiry() int64 {
+	if !l.hasAnchor || !l.hasRenewal {
+		return expired
+	}
+	return l.toClientTime(l.completeTime) + l.maxStaleness
+}
+
+// newPing returns a ping that the caller must send.
+func (l *lease) newPing(now, delay int64) *protocol.Request {
+	l.pingID++
+	l.pingTime, l.reportedDelay, l.isPingPending = now, delay, true
+	return &protocol.Request{Type: protocol.TypePing, ID: l.pingID, DelayMillis: uint64(delay)}
+}
+
+// recordHeartbeat returns a ping that the caller must send, or nil.
+func (l *lease) recordHeartbeat(now int64, heartbeat *protocol.Response) *protocol.Request {
+	serverTime := int64(heartbeat.TimeMillis)
+	if serverTime == 0 {
+		return nil
+	}
+	if l.isPingPending && heartbeat.ID == l.pingID {
+		l.isPingPending = false
+		if !l.hasAnchor || l.pingTime > l.toClientTime(serverTime) {
+			l.anchorTime, l.anchorServerTime, l.hasAnchor = l.pingTime, serverTime, true
+		}
+	}
+	if heartbeat.LagMillis != 0 {
+		l.completeTime, l.hasRenewal = serverTime-int64(heartbeat.LagMillis), true
+	}
+	if l.isPingPending {
+		return nil
+	}
+	delay, tolerance, pingAge := max(1, now-l.toClientTime(serverTime)), l.maxStaleness/10, now-l.pingTime
+	hasChanged := max(delay-l.reportedDelay, l.reportedDelay-delay) > tolerance
+	if hasChanged && pingAge >= l.maxStaleness/4 || delay > tolerance && pingAge >= 10*l.maxStaleness {
+		return l.newPing(now, delay)
+	}
+	return nil
+}
