@@ -23,6 +23,9 @@ code activates a version, so a deploy that trusted the announcement of a dead se
 
 Storage refuses an activation that lacks `is_explicit`, so an old binary cannot bring the old behaviour back.
 
+A run beside real servers of d8c76a2 found what the unit tests could not: a deploy through a server without the code leaves a target pending although no table
+changes, and the old servers' queue check panicked on that. Such a target now has no queue.
+
 A plain server now stays ready beside a Go version if it can run the deployed bundle. Before, it was not ready, which sent clients to servers
 that had the Go functions but also ended all service when those exited. The price is that its clients get `unavailable` for Go functions.
 

@@ -172,7 +172,11 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		return err
 	}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
-	isPending := r.needsPreload || !r.canAdvance(&successor) || len(listChangedTables(successor.compileSchema())) > 0
+	hasChangedTables := len(listChangedTables(successor.compileSchema())) > 0
+	if !hasChangedTables {
+		next.GoCheck = nil // no value can be queued, and the previous release panics in a queue check without tables
+	}
+	isPending := r.needsPreload || !r.canAdvance(&successor) || hasChangedTables
 	if !isPending {
 		successor = successor.activateTarget()
 	}

@@ -149,20 +149,24 @@ func TestUniqueIndexNeedsTheClusterVersion(t *testing.T) {
 		require.ErrorContains(t, node.InitializeCluster(t.Context()), "index items.sorted")
 		c.mustDeployApp(bundles["indexed"], false)
 		require.ErrorContains(t, node.DeployGoApp(t.Context(), false), "index items.sorted")
-		require.Equal(t, 2, c.readFormatVersion())
+		require.Equal(t, 2, c.readRecord().FormatVersion)
 		c.store.SetClusterVersion(clusterversion.IndexKinds)
 		require.NoError(t, node.DeployGoApp(t.Context(), false))
-		require.Equal(t, 4, c.readFormatVersion(), "an earlier release must refuse a backup with the index")
+		require.Equal(t, 4, c.readRecord().FormatVersion, "an earlier release must refuse a backup with the index")
 	})
 }
 
-func (c *cluster) readFormatVersion() int {
+type storedRecord struct {
+	FormatVersion int
+	Target        map[string]any
+}
+
+func (c *cluster) readRecord() (stored storedRecord) {
 	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
 	require.NoError(c, err)
 	key := binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion)
 	results, err := c.store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, catalogtest.Timeout)
 	require.NoError(c, err)
-	var stored struct{ FormatVersion int }
 	require.NoError(c, json.Unmarshal(results[0].Pairs[0].Value, &stored))
-	return stored.FormatVersion
+	return stored
 }

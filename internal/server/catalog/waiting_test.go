@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -94,6 +95,21 @@ func TestServerWithoutTheCodeDeploysAWaitingVersion(t *testing.T) {
 		require.Error(c, old.CheckReady())
 		require.Error(c, integer.CheckReady())
 		require.ErrorContains(c, c.deployGoVersion(old, "plain"), "--allow-breaking", "a rollback is an ordinary deploy")
+	})
+}
+
+// The servers of the previous release read the record during a rolling upgrade.
+func TestPendingUpgradeWithoutAChangedTableHasNoQueue(t *testing.T) {
+	runWithVirtualClock(t, func(c *cluster) {
+		c.startServer(bundles["plain"])
+		waiting := c.startServer(bundles["plain2"])
+		time.Sleep(time.Second)
+		waiting.Close()
+		ctx, cancel := context.WithCancel(c.Context())
+		_, err := c.startHookedNode(nil, func(int) { cancel() }).DeployGoVersion(ctx, "plain2", catalog.DeployOptions{})
+		require.ErrorIs(c, err, context.Canceled)
+		require.Contains(c, c.readRecord().Target, "go")
+		require.NotContains(c, c.readRecord().Target, "goCheck")
 	})
 }
 
