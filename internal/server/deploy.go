@@ -62,6 +62,7 @@ func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the progress back
 	send := func(event DeployEvent) {
 		// A write fails only if the admin has gone, which ends the request's context.
 		if json.NewEncoder(writer).Encode(event) == nil {

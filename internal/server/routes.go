@@ -28,7 +28,7 @@ func (s *Server) addRoutes() {
 	if s.config.PublicFiles != nil {
 		s.gateway.HandleFiles(s.config.PublicFiles)
 	} else {
-		s.gateway.HandlePublic("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
+		s.gateway.HandlePublic("GET /{$}", http.HandlerFunc(redirectToDashboard))
 	}
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
@@ -57,6 +57,12 @@ func (s *Server) addAdminEndpoints(endpoints []admin.Endpoint) {
 			}
 		}))
 	}
+}
+
+// redirectToDashboard uses a relative path, which keeps the prefix under which a proxy serves it.
+func redirectToDashboard(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Location", "."+dashboard.Path)
+	writer.WriteHeader(http.StatusFound)
 }
 
 func (s *Server) serveFunction(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {

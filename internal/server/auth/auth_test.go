@@ -175,6 +175,9 @@ func TestOriginPolicy(t *testing.T) {
 		{true, "localhost", "null", false},
 		{true, "rebound.example.com:7411", "http://rebound.example.com:7411", false},
 		{true, "rebound.example.com:7411", "", false},
+		{true, "readset", "", true},
+		{true, "rebound:7411", "", false},
+		{true, "rebound.", "", false},
 		{false, "api.example.com", "https://api.example.com", true},
 		{false, "api.example.com", "https://other.example.com", false},
 	} {

@@ -43,8 +43,10 @@ func (p *OriginPolicy) Check(request *http.Request) error {
 	}
 	// After DNS rebinding a foreign page is on the server's own origin, and only Host shows it.
 	host := strings.ToLower((&url.URL{Host: request.Host}).Hostname())
-	if p.isLoopbackListener && !IsLoopbackHost(host) && !p.hosts[host] {
-		return function.NewError(errorcode.Forbidden, "Host %.100q is not a loopback name; to serve it through a proxy, add it to --allowed-origins", host)
+	// A public name has a dot. A health check may send no Host, and nginx sends the name of its upstream block.
+	isProxyName := !strings.ContainsAny(request.Host, ".:")
+	if p.isLoopbackListener && !isProxyName && !IsLoopbackHost(host) && !p.hosts[host] {
+		return function.NewError(errorcode.Forbidden, "Host %.100q is not a loopback name; to serve it through a proxy, add its origin, scheme://host[:port], to --allowed-origins", host)
 	}
 	origin := strings.ToLower(request.Header.Get("Origin"))
 	if origin == "" || p.origins[origin] || isSameOrigin(origin, request) {
@@ -56,10 +58,11 @@ func (p *OriginPolicy) Check(request *http.Request) error {
 	return function.NewError(errorcode.Forbidden, "Origin %.100q is not in --allowed-origins", origin)
 }
 
-// isSameOrigin ignores the scheme, which a proxy that terminates TLS changes.
+// isSameOrigin ignores the scheme, which a proxy that terminates TLS changes. If the proxy also replaces
+// Host, only the browser's Sec-Fetch-Site tells, which no page can set.
 func isSameOrigin(origin string, request *http.Request) bool {
 	_, host, found := strings.Cut(origin, "://")
-	return found && strings.EqualFold(host, request.Host)
+	return found && strings.EqualFold(host, request.Host) || request.Header.Get("Sec-Fetch-Site") == "same-origin"
 }
 
 // IsLoopbackHost reports whether host, a name or an IP address, can only be this machine.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/rs/cors"
 
 	"github.com/readset/readset/internal/protocol"
@@ -40,6 +41,10 @@ func (g *Gateway) newHandler() http.Handler {
 	g.addClientRoute(http.MethodGet, protocol.SyncPath, g.serveSync)
 	g.addClientRoute(http.MethodGet, "/healthz", writeOK)
 	g.addClientRoute(http.MethodGet, "/readyz", g.serveReadiness)
+	// The health check of HAProxy has the method OPTIONS and the path / by default.
+	g.routes.Handle("OPTIONS /healthz", crossOrigin.Handler(http.HandlerFunc(writeOK)))
+	g.routes.Handle("OPTIONS /readyz", crossOrigin.Handler(http.HandlerFunc(g.serveReadiness)))
+	g.routes.HandleFunc("OPTIONS /{$}", g.serveReadiness)
 	g.HandleCaller(http.MethodGet, eventsPath, g.serveEvents)
 	g.HandleCaller(http.MethodPost, "/v1/query", g.serveQuery)
 	g.HandleCaller(http.MethodPost, "/v1/mutation", g.serveMutation)
@@ -59,12 +64,21 @@ func (g *Gateway) newHandler() http.Handler {
 		if request.ContentLength != 0 { // net/http reads the rest of the body before it answers, within the timeout of that write
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(g.timeouts.Write / 2)) // the read reports a closed socket
 		}
-		if err := cmp.Or(checkHeaderSize(request), g.config.OriginPolicy.Check(request)); err != nil {
+		if err := cmp.Or(checkHeaderSize(request), g.checkOrigin(request)); err != nil {
 			WriteError(writer, err, false)
 			return
 		}
 		g.routes.ServeHTTP(writer, request)
 	})
+}
+
+// checkOrigin exempts the health checks of load balancers, which send any Host.
+func (g *Gateway) checkOrigin(request *http.Request) error {
+	isHealthPath := request.URL.Path == "/healthz" || request.URL.Path == "/readyz"
+	if isHealthPath && request.Header.Get("Origin") == "" {
+		return nil
+	}
+	return g.config.OriginPolicy.Check(request)
 }
 
 // HandlePublic adds a route that needs no credential. pattern is one of http.ServeMux.
@@ -234,7 +248,16 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 
 // ReadBody returns a request's body of at most maxBytes. The error is a *function.Error.
 func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
-	return readAll(writer, request.Body, maxBytes)
+	if request.Header.Get("Content-Encoding") != "zstd" { // a command compresses a body that a proxy has refused
+		return readAll(writer, request.Body, maxBytes)
+	}
+	const maxWindowBytes = 32 << 20
+	decoder, err := zstd.NewReader(request.Body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	return readAll(writer, decoder, maxBytes)
 }
 
 func readAll(writer http.ResponseWriter, source io.Reader, maxBytes int64) ([]byte, error) {

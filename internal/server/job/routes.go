@@ -60,8 +60,13 @@ func (r *Runner) ListEndpoints() []admin.Endpoint {
 	}
 }
 
+// TerminatorHeader says that a complete list ends with an empty line. A proxy that speaks HTTP/1.0 to the server
+// cannot tell a cut response from a whole response.
+const TerminatorHeader = "Readset-Terminated"
+
 func (r *Runner) serveList(writer http.ResponseWriter, parameters url.Values) error {
 	writer.Header().Set("Content-Type", "application/jsonl")
+	writer.Header().Set(TerminatorHeader, "true")
 	encoder, hasWritten := json.NewEncoder(writer), false
 	var encodeErr error
 	err := r.VisitJobs(Filter{jobstore.State(parameters.Get("state")), parameters.Get("function")}, func(job *jobstore.Job) bool {
@@ -70,6 +75,7 @@ func (r *Runner) serveList(writer http.ResponseWriter, parameters url.Values) er
 	})
 	switch {
 	case err == nil && encodeErr == nil:
+		_, _ = writer.Write([]byte("\n")) // a client that misses it reports the failure
 		return nil
 	case hasWritten:
 		if err != nil {

@@ -14,7 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/base/retry"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server"
 )
 
@@ -66,6 +68,7 @@ func newRunCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
+			target.retryTimeout = timeout
 			value, err := runFunction(ctx, target, positional[0], arguments)
 			if err != nil {
 				return describeFailure(err)
@@ -92,22 +95,46 @@ func runFunction(ctx context.Context, target *serverTarget, name string, argumen
 	if err := errors.Join(json.NewDecoder(body).Decode(&description), body.Close()); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	connection, err := target.connect(cancel)
-	if err != nil {
+	request := callBody{Call: protocol.Call{Function: name, Arguments: arguments}}
+	if description.Kind == protocol.TypeMutation {
+		request.RequestID = protocol.NewRequestID()
+	}
+	return postCall(ctx, target, "/v1/"+description.Kind, request)
+}
+
+type callBody struct {
+	protocol.Call
+	RequestID string `json:"requestId,omitempty"`
+}
+
+// postCall repeats a call until it has an answer. It uses no WebSocket, which a proxy may not forward.
+func postCall(ctx context.Context, target *serverTarget, path string, request callBody) (json.RawMessage, error) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false) // escapes would count toward the limit of the arguments
+	if err := encoder.Encode(request); err != nil {
 		return nil, err
 	}
-	defer connection.Close()
-	call := connection.Mutate
-	if description.Kind == protocol.TypeQuery {
-		call = connection.Query
+	retries := retry.Policy{Timeout: target.retryTimeout, IsTransient: func(err error) bool {
+		refused, isRefused := errors.AsType[*refusal](err)
+		return !isRefused || refused.cause.IsRetryable && !refused.isStored
+	}}
+	var reply protocol.Response
+	isInDoubt := false
+	err := retries.Run(ctx, func() error {
+		body, err := target.sendOnce(ctx, http.MethodPost, path, encoded.Bytes())
+		if err == nil {
+			err = errors.Join(json.NewDecoder(body).Decode(&reply), body.Close())
+		}
+		refused, isRefused := errors.AsType[*refusal](err)
+		isInDoubt = !isRefused || refused.cause.Code == errorcode.OutcomeUnknown || isInDoubt && !refused.isStored
+		return err
+	})
+	if err != nil && isInDoubt && request.RequestID != "" {
+		unknown := protocol.NewError(errorcode.OutcomeUnknown, "mutation %s with requestId %s may have committed", request.Function, request.RequestID)
+		return nil, fmt.Errorf("%w: %w", unknown, err)
 	}
-	result, err := call(ctx, name, arguments)
-	if _, isFromServer := errors.AsType[*client.Error](err); !isFromServer && errors.Is(err, context.Canceled) {
-		err = context.Cause(ctx)
-	}
-	return result.Value, err
+	return reply.Value, err
 }
 
 func newWatchCommand() *cobra.Command {

@@ -69,7 +69,7 @@ func newClusterUpCommand(options Options) *cobra.Command {
 }
 
 func getFirstServer(cluster *localcluster.Cluster) *serverTarget {
-	return &serverTarget{url: cluster.GetURLs()[0], token: cluster.AdminToken}
+	return &serverTarget{url: cluster.GetURLs()[0], token: cluster.AdminToken, retryTimeout: defaultRetryTimeout}
 }
 
 func runLocalCluster(command *cobra.Command, options localcluster.Options) error {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -110,7 +109,7 @@ func sendDeploy(ctx context.Context, target *serverTarget, path string, bundle [
 	if err != nil {
 		return err
 	}
-	body, err := target.sendRequest(ctx, http.MethodPost, fmt.Sprintf("%s&startTime=%d", path, startTime), bytes.NewReader(bundle))
+	body, err := target.sendRequest(ctx, http.MethodPost, fmt.Sprintf("%s&startTime=%d", path, startTime), bundle)
 	if err != nil {
 		return describeFailure(err)
 	}

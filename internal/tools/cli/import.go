@@ -76,7 +76,7 @@ func newImportCommand() *cobra.Command {
 				sources = append(sources, &source)
 			}
 			target.idleTimeout = transferIdleTimeout
-			importer.Send, importer.Report = target.sendRequest, newProgressPrinter(command.ErrOrStderr())
+			importer.Send, importer.Report = adaptForTransfer(target.sendOnce), newProgressPrinter(command.ErrOrStderr())
 			summaries, err := importer.Import(command.Context(), sources)
 			if err != nil {
 				return describeFailure(err)

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -78,11 +78,13 @@ func visitJobs(ctx context.Context, target *serverTarget, state, functionName st
 		return describeFailure(err)
 	}
 	defer body.Close()
-	for decoder := json.NewDecoder(body); ; {
+	for lines := bufio.NewReader(body); ; {
 		var listed job.Description
-		if err := decoder.Decode(&listed); errors.Is(err, io.EOF) {
+		line, err := lines.ReadBytes('\n')
+		if string(line) == "\n" || len(line) == 0 && errors.Is(err, io.EOF) && body.header.Get(job.TerminatorHeader) == "" {
 			return nil
-		} else if err != nil {
+		}
+		if err := cmp.Or(err, json.Unmarshal(line, &listed)); err != nil {
 			return fmt.Errorf("the list of jobs is incomplete; the server's log may have the cause: %w", err)
 		}
 		if shouldContinue, err := visit(&listed); !shouldContinue || err != nil {
@@ -158,7 +160,7 @@ func changeJobs(ctx context.Context, target *serverTarget, path string, ids []st
 	for batch := range slices.Chunk(ids, job.MaxIDCount) {
 		encoded, _ := json.Marshal(batch) // strings always encode
 		var causes map[string]string
-		body, err := target.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(encoded))
+		body, err := target.sendRequest(ctx, http.MethodPost, path, encoded)
 		if err == nil {
 			err = errors.Join(json.NewDecoder(body).Decode(&causes), body.Close())
 		}

@@ -4,29 +4,28 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/base/idletimeout"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 )
 
 // serverTarget is the subscription server that a command calls.
 type serverTarget struct {
-	url         string
-	token       string // the admin token or a JWT; may be empty
-	tlsConfig   *tls.Config
-	idleTimeout time.Duration // of sendRequest; 0 for none
+	url          string
+	token        string // the admin token or a JWT; may be empty
+	tlsConfig    *tls.Config
+	idleTimeout  time.Duration // of sendRequest; 0 for none
+	retryTimeout time.Duration // how long sendRequest repeats a refused request
 }
 
 // transferIdleTimeout outlasts the longest wait of a server for storage, in an import or export. Tests shorten it.
@@ -48,7 +47,7 @@ func (f *targetFlags) resolve() (*serverTarget, error) {
 	if err != nil {
 		return nil, err
 	}
-	target := &serverTarget{url: local.URL}
+	target := &serverTarget{url: local.URL, retryTimeout: defaultRetryTimeout}
 	if target.token, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return nil, err
 	}
@@ -85,47 +84,22 @@ func readSecret(path, variable string) (string, error) {
 	return auth.ReadSecret(path)
 }
 
-// sendRequest returns the body of a successful response, which the caller closes. A refusal is
-// a *protocol.Error.
-func (t *serverTarget) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, t.url+path, body)
-	if err != nil {
-		return nil, err
-	}
-	if t.token != "" {
-		request.Header.Set("Authorization", "Bearer "+t.token)
-	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig, transport.DisableKeepAlives = t.tlsConfig, true
-	if t.idleTimeout > 0 {
-		idletimeout.Apply(transport, t.idleTimeout)
-	}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", t.url, err)
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	var refusal protocol.Response
-	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Error == nil {
-		return nil, fmt.Errorf("%s%s: status %s", t.url, path, response.Status)
-	}
-	return nil, refusal.Error
-}
-
-// connect returns a client. Until it has connected once, a failure calls onFailure, so that a wrong
-// URL or token ends the command instead of being retried.
+// connect returns a client. Until it has connected once, a failure that is no retryable refusal
+// calls onFailure, so that a wrong URL or token ends the command instead of being retried.
 func (t *serverTarget) connect(onFailure func(error)) (*client.Client, error) {
-	hasConnected := false
+	hasConnected, deadline := false, time.Now().Add(t.retryTimeout)
 	return client.New(client.Options{
 		URLs:      []string{t.url},
 		TLSConfig: t.tlsConfig,
 		GetToken:  func(context.Context) (string, error) { return t.token, nil },
 		OnConnectionChange: func(serverURL string, err error) {
 			refusal, isRefusal := errors.AsType[*client.Error](err)
-			if err != nil && !hasConnected || isRefusal && !refusal.IsRetryable {
+			status, _ := errors.AsType[ws.StatusError](err)
+			if status == http.StatusBadRequest {
+				err = fmt.Errorf("%w; a proxy must forward the headers Upgrade and Connection of a WebSocket", err)
+			}
+			isRetried := (isRefusal || status >= http.StatusInternalServerError || status == http.StatusTooManyRequests) && time.Now().Before(deadline)
+			if err != nil && !hasConnected && !isRetried || isRefusal && !refusal.IsRetryable {
 				onFailure(fmt.Errorf("%s: %w", serverURL, err))
 			}
 			hasConnected = hasConnected || err == nil

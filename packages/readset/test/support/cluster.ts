@@ -51,6 +51,7 @@ export async function startCluster(...commandArguments: string[]) {
   const servers = manifest.nodes.filter((node) => node.role === "server");
   const storageNodes = manifest.nodes.filter((node) => node.role === "storage");
   return {
+    binary,
     urls: servers.map((server) => server.url!),
     adminToken: (await readFile(manifest.adminTokenFile, "utf8")).trim(),
     signalServer: (index: number, signal: NodeJS.Signals) => process.kill(servers[index]!.pid, signal),

@@ -1,0 +1,209 @@
+// Commands and pages behind real proxies, with the configurations of docs/proxies.md.
+
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { connect, createServer, type AddressInfo } from "node:net";
+import { tmpdir, userInfo } from "node:os";
+import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { INSECURE_HOST, launchBrowser, NEEDS_BROWSER } from "./support/browser";
+import { REPOSITORY, runCommand, startTestApp, type Cluster } from "./support/cluster";
+import { waitUntil } from "./support/wait";
+
+interface ProxySetup {
+  name: string;
+  program: "nginx" | "haproxy";
+  configuration: string;
+  /** PORT stands for the proxy's port. */
+  url: string;
+  /** The name under which a browser reaches the proxy. */
+  pageHost: string;
+  isMinimal?: boolean;
+}
+
+const MANUAL = await readFile(join(REPOSITORY, "docs/proxies.md"), "utf8");
+const readConfiguration = (program: string): string => MANUAL.split("```" + program)[1]!.split("```")[0]!;
+
+const SETUPS: ProxySetup[] = [
+  {
+    name: "nginx",
+    program: "nginx",
+    configuration: readConfiguration("nginx"),
+    url: "https://127.0.0.1:PORT",
+    pageHost: "127.0.0.1",
+  },
+  {
+    name: "nginx that replaces Host",
+    program: "nginx",
+    configuration: readConfiguration("nginx").replace("proxy_set_header Host $http_host;", ""),
+    url: "https://127.0.0.1:PORT",
+    pageHost: INSECURE_HOST,
+  },
+  {
+    name: "HAProxy",
+    program: "haproxy",
+    configuration: readConfiguration("haproxy"),
+    url: "https://127.0.0.1:PORT",
+    pageHost: "127.0.0.1",
+  },
+  {
+    name: "nginx with its defaults, under a path",
+    program: "nginx",
+    configuration: "server { listen 0.0.0.0:443; location /db/ { proxy_pass http://10.0.0.1:7411/; } }",
+    url: "http://127.0.0.1:PORT/db",
+    pageHost: "127.0.0.1",
+    isMinimal: true,
+  },
+];
+
+const missingProgram = ["nginx", "haproxy", "openssl"].find((program) => spawnSync(program, ["-v"]).error);
+const skip = NEEDS_BROWSER.skip || (missingProgram && !process.env["CI"] ? `needs ${missingProgram} on PATH` : false);
+
+let cluster: Cluster, directory: string, certificateFile: string;
+
+async function findFreePort(): Promise<number> {
+  const listener = createServer().listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const { port } = listener.address() as AddressInfo;
+  await once(listener.close(), "close");
+  return port;
+}
+
+function sendRawRequest(port: number, request: string): Promise<string> {
+  const socket = connect(port, "127.0.0.1");
+  socket.write(`${request}\r\n\r\n`);
+  return text(socket);
+}
+
+/** Runs the proxy on loopback, in front of the cluster, and returns its URL. */
+async function startProxy(t: TestContext, { program, configuration, url }: ProxySetup): Promise<string> {
+  const [port, file] = [await findFreePort(), join(directory, "proxy.conf")];
+  const local = configuration
+    .replace("0.0.0.0:443", `127.0.0.1:${port}`)
+    .replace(/10\.0\.0\.(\d):7411/g, (_, serverNumber) => new URL(cluster.urls[serverNumber - 1]!).host)
+    .replaceAll("/etc/readset/site.pem", certificateFile);
+  const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path ${name};`);
+  const nginxText = `daemon off; user ${userInfo().username}; pid nginx.pid; events {}
+    http { access_log off; ${paths.join(" ")} ${local} }`;
+  await writeFile(file, program === "nginx" ? nginxText : local);
+  const child = spawn(program, program === "nginx" ? ["-e", "stderr", "-p", directory, "-c", file] : ["-f", file]);
+  const log = text(child.stderr);
+  t.after(() => (child.kill(), log));
+  await waitUntil(async () => {
+    if (child.exitCode !== null) throw new Error(`${program} exited: ${await log}`);
+    return sendRawRequest(port, "GET / HTTP/1.0").then(
+      () => true,
+      ({ code }: NodeJS.ErrnoException) => code !== "ECONNREFUSED",
+    );
+  });
+  return url.replace("PORT", String(port));
+}
+
+function runCli(url: string, ...commandArguments: string[]) {
+  const env = { ...process.env, READSET_ADMIN_TOKEN: cluster.adminToken };
+  return runCommand(cluster.binary, [...commandArguments, "--url", url, "--ca-file", certificateFile], {
+    env,
+    maxBuffer: 1 << 26,
+  });
+}
+
+/** Deploys the test app with a module that holds `data`. */
+async function deployWithData(url: string, data: string): Promise<void> {
+  const app = join(directory, "app");
+  await cp(join(REPOSITORY, "packages/readset/test/app"), app, { recursive: true });
+  const source = `import { mutation, query } from "readset/server";
+    const data = "${data}";
+    export const measure = query({ args: {}, handler: () => data.trim().length });
+    export const schedule = mutation({ args: {}, handler: (ctx) => ctx.scheduler.runAfter(1e9, "large:schedule", {}) });`;
+  await writeFile(join(app, "large.ts"), source);
+  const schema = await readFile(join(app, "schema.ts"), "utf8");
+  await writeFile(join(app, "schema.ts"), schema.replace("entries:", "note: v.optional(v.string()), entries:"));
+  await runCli(url, "deploy", "--app", app);
+}
+
+async function checkCommands(url: string, { name, isMinimal }: ProxySetup): Promise<void> {
+  await deployWithData(url, randomBytes(700_000).toString("hex"));
+  assert.equal((await runCli(url, "run", "large:measure")).stdout, "1400000\n");
+  if (isMinimal)
+    await assert.rejects(deployWithData(url, randomBytes(1_200_000).toString("base64")), /client_max_body_size/);
+
+  const jobId = JSON.parse((await runCli(url, "run", "large:schedule")).stdout) as string;
+  assert.ok((await runCli(url, "job", "list")).stdout.includes(jobId));
+  assert.match((await runCli(url, "job", "cancel", jobId)).stdout, /Canceled 1 job/);
+
+  // Compression does not bring the batch under 1 MiB, since its last row crosses that size.
+  const rows = [...new Array<number>(300).fill(2400), 600_000].map((byteCount, rank) => {
+    return JSON.stringify({
+      id: `${name} ${1000 + rank}`,
+      entries: [],
+      note: randomBytes(byteCount).toString("base64"),
+    });
+  });
+  await writeFile(join(directory, "logs.jsonl"), rows.join("\n"));
+  await runCli(url, "import", join(directory, "logs.jsonl"));
+  const exported = (await runCli(url, "export", "--table", "logs")).stdout.split("\n");
+  const parseRows = (lines: string[]) => lines.map((line) => JSON.parse(line) as unknown);
+  assert.deepEqual(parseRows(exported.filter((line) => line.includes(`"${name} 1`))), parseRows(rows));
+
+  const watch = runCli(url, "watch", "large:measure");
+  watch.child.stdout!.once("data", () => watch.child.kill("SIGINT"));
+  if (isMinimal) await assert.rejects(watch, /proxy must forward the headers Upgrade and Connection/);
+  else assert.match((await watch).stdout, /"value":1400000/);
+}
+
+async function checkDashboard(t: TestContext, url: string, { name, pageHost }: ProxySetup): Promise<void> {
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  async function openDashboard(route: string) {
+    const tab = await browser.newPage({ ignoreHTTPSErrors: true });
+    await tab.goto(`${url.replace("127.0.0.1", pageHost)}/#${route}`);
+    await tab.getByLabel("Admin token").fill(cluster.adminToken);
+    await tab.getByRole("button", { name: "Sign in" }).click();
+    return tab;
+  }
+  const [data, runner] = [await openDashboard("data/tasks"), await openDashboard("functions/tasks%3Aput")];
+  await runner.getByLabel("Arguments").fill(JSON.stringify({ id: name, list: "proxied", rank: 1 }));
+  await runner.getByRole("button", { name: "Run mutation" }).click();
+  await data.getByRole("cell", { name, exact: true }).waitFor();
+  for (const report of ["overview", "storage", "queries"]) {
+    const response = runner.waitForResponse(`**/admin/dashboard/${report}?*`);
+    await runner.getByRole("link", { name: report }).click();
+    assert.equal((await response).status(), 200);
+  }
+}
+
+describe("proxies", { skip }, () => {
+  before(async () => {
+    [cluster, directory] = [await startTestApp(2), await mkdtemp(join(tmpdir(), "readset-proxy-"))];
+    certificateFile = join(directory, "site.pem");
+    const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout -";
+    await writeFile(certificateFile, (await runCommand("openssl", request.split(" "))).stdout);
+  });
+  after(async () => {
+    await cluster.stop();
+    await rm(directory, { recursive: true });
+  });
+
+  test("a server answers the health checks of load balancers", async () => {
+    for (const request of [
+      "GET /readyz HTTP/1.0",
+      "OPTIONS /readyz HTTP/1.0",
+      "OPTIONS / HTTP/1.0",
+      "HEAD /healthz HTTP/1.0\r\nHost: db.example.com",
+    ]) {
+      assert.match(await sendRawRequest(Number(new URL(cluster.urls[0]!).port), request), /^HTTP\/1.0 200/, request);
+    }
+  });
+
+  for (const setup of SETUPS) {
+    test(`commands and the dashboard work behind ${setup.name}`, async (t) => {
+      const url = await startProxy(t, setup);
+      await checkCommands(url, setup);
+      await checkDashboard(t, url, setup);
+    });
+  }
+});
