@@ -29,6 +29,7 @@ const (
 // match lengthens the delta but cannot make it wrong.
 func AppendDelta(buffer, base, target []byte) []byte {
 	encoder := deltaEncoder{base: base, target: target, searchBudget: searchBudgetFactor * len(base)}
+	encoder.alternativeBudget = encoder.searchBudget
 	buffer = encoder.appendSplices(append(buffer, '['), textRange{0, len(base)}, textRange{0, len(target)})
 	return append(bytes.TrimSuffix(buffer, []byte(",")), ']')
 }
@@ -41,7 +42,8 @@ func (r textRange) getLength() int { return r.end - r.start }
 type deltaEncoder struct {
 	base, target []byte
 	baseOffset   int // the end of the last splice
-	searchBudget int
+	// searchBudget is for a probe's first occurrence, and alternativeBudget for better occurrences.
+	searchBudget, alternativeBudget int
 }
 
 func (e *deltaEncoder) appendSplices(buffer []byte, deleted, inserted textRange) []byte {
@@ -93,22 +95,60 @@ func (e *deltaEncoder) findMatch(deleted, inserted textRange) (baseOffset, targe
 		for !isBoundary(e.target, targetOffset) {
 			targetOffset--
 		}
-		probe := e.target[targetOffset : targetOffset+probeLength]
-		// Edits in place leave the probe at the same distance from one end of the range. Testing that
-		// first also aligns repetitive text correctly.
-		for _, baseOffset = range [...]int{deleted.start + targetOffset - inserted.start, deleted.end + targetOffset - inserted.end} {
-			if deleted.start <= baseOffset && baseOffset < deleted.end && bytes.HasPrefix(e.base[baseOffset:deleted.end], probe) {
-				return baseOffset, targetOffset, true
-			}
+		baseOffset, found = e.locateProbe(deleted, inserted, textRange{targetOffset, targetOffset + probeLength})
+		if found {
+			return baseOffset, targetOffset, true
 		}
-		if index := bytes.Index(e.base[deleted.start:deleted.end], probe); index >= 0 {
-			e.searchBudget -= index
-			return deleted.start + index, targetOffset, true
-		}
-		e.searchBudget -= deleted.getLength()
 		probeLength = probeLength * 2 / 3
 	}
 	return 0, 0, false
+}
+
+// locateProbe returns the occurrence of probe, a range of target, at which deleted and inserted align
+// best. Rows that join the same row repeat its text, and an occurrence in the wrong row matches only
+// up to the next distinguishing field.
+func (e *deltaEncoder) locateProbe(deleted, inserted, probe textRange) (bestOffset int, found bool) {
+	text := e.target[probe.start:probe.end]
+	// Edits in place leave the probe at the same distance from one end of the range.
+	fromStart, fromEnd := deleted.start+probe.start-inserted.start, deleted.end+probe.start-inserted.end
+	bestSavedBytes := 0
+	// recordOccurrence reports whether the match is too long to be text that many rows repeat.
+	recordOccurrence := func(offset int) bool {
+		matchBytes := countCommonSuffix(e.base[deleted.start:offset], e.target[inserted.start:probe.start]) +
+			countCommonPrefix(e.base[offset:deleted.end], e.target[probe.start:inserted.end])
+		// An offset outside those two leaves text of target with nothing to match.
+		savedBytes := matchBytes - max(0, min(fromStart, fromEnd)-offset, offset-max(fromStart, fromEnd))
+		if !found || savedBytes > bestSavedBytes {
+			bestOffset, bestSavedBytes, found = offset, savedBytes, true
+		}
+		e.alternativeBudget -= matchBytes
+		return matchBytes >= min(deleted.getLength(), inserted.getLength())/4 || e.alternativeBudget <= 0
+	}
+	for _, offset := range [...]int{fromStart, fromEnd} {
+		if deleted.start <= offset && offset < deleted.end && bytes.HasPrefix(e.base[offset:deleted.end], text) && recordOccurrence(offset) {
+			return bestOffset, true
+		}
+	}
+	// Small edits on both sides leave the probe near those offsets, so the search starts there.
+	nearStart := min(max(deleted.start, min(fromStart, fromEnd)-2*maxProbeBytes), deleted.end-len(text))
+	for _, searched := range [...]textRange{{nearStart, deleted.end}, {deleted.start, nearStart + len(text) - 1}} {
+		for start := searched.start; ; start += len(text) {
+			skipped, _, occurs := bytes.Cut(e.base[start:searched.end], text)
+			if found {
+				e.alternativeBudget -= len(skipped)
+			} else {
+				e.searchBudget -= len(skipped)
+			}
+			start += len(skipped)
+			if !occurs {
+				break
+			}
+			if recordOccurrence(start) {
+				return bestOffset, true
+			}
+		}
+	}
+	return bestOffset, found
 }
 
 func isBoundary(text []byte, offset int) bool {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
@@ -93,6 +94,12 @@ var rowEdits = []rowEdit{
 		}
 		return rows
 	}},
+	{"every field", 2000, func(rows []string, random *rand.Rand) []string {
+		for index, row := range rows {
+			rows[index] = strings.Replace(row, "ahead", fmt.Sprint(random.IntN(2e5)), 1)
+		}
+		return rows
+	}},
 	{"all", 2000, func(rows []string, random *rand.Rand) []string { return generateRows(len(rows), random) }},
 }
 
@@ -114,6 +121,31 @@ func TestDeltaCostsAboutTheChangedRows(t *testing.T) {
 				splices := requireRoundTrip(t, base, joinRows(edit.apply(rows, random)))
 				require.LessOrEqual(t, len(splices), 2*edit.newRowCount*rowBytes, "%s of %d rows: %.1000s", edit.name, rowCount, splices)
 			}
+		}
+	}
+}
+
+func TestDeltaOfRowsThatJoinTheSameRowCostsAboutTheChangedRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, joinedBytes := range []int{100, 400, 3000} {
+		joined := []byte(`{"terms":"`)
+		for len(joined) < joinedBytes {
+			joined = append(joined, byte('a'+random.IntN(26)))
+		}
+		addJoin := func(rows []string) []byte {
+			return []byte(strings.ReplaceAll(string(joinRows(rows)), `"depot-0007"`, string(joined)+`"}`))
+		}
+		for _, edit := range rowEdits {
+			const rowCount, trialCount = 200, 20
+			totalBytes := 0
+			for range trialCount {
+				rows := generateRows(rowCount, random)
+				base := addJoin(rows)
+				splices := requireRoundTrip(t, base, addJoin(edit.apply(rows, random)))
+				totalBytes += len(splices)
+				assert.LessOrEqual(t, len(splices), 2*edit.newRowCount*len(base)/rowCount, "%s, joinedBytes %d", edit.name, joinedBytes)
+			}
+			t.Logf("%s, joinedBytes %d: %d bytes on average", edit.name, joinedBytes, totalBytes/trialCount)
 		}
 	}
 }
