@@ -64,21 +64,12 @@ func (g *Gateway) newHandler() http.Handler {
 		if request.ContentLength != 0 { // net/http reads the rest of the body before it answers, within the timeout of that write
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(g.timeouts.Write / 2)) // the read reports a closed socket
 		}
-		if err := cmp.Or(checkHeaderSize(request), g.checkOrigin(request)); err != nil {
+		if err := cmp.Or(checkHeaderSize(request), g.config.OriginPolicy.Check(request)); err != nil {
 			WriteError(writer, err, false)
 			return
 		}
 		g.routes.ServeHTTP(writer, request)
 	})
-}
-
-// checkOrigin exempts the health checks of load balancers, which send any Host.
-func (g *Gateway) checkOrigin(request *http.Request) error {
-	isHealthPath := request.URL.Path == "/healthz" || request.URL.Path == "/readyz"
-	if isHealthPath && request.Header.Get("Origin") == "" {
-		return nil
-	}
-	return g.config.OriginPolicy.Check(request)
 }
 
 // HandlePublic adds a route that needs no credential. pattern is one of http.ServeMux.

@@ -193,7 +193,7 @@ describe("proxies", { skip }, () => {
       "GET /readyz HTTP/1.0",
       "OPTIONS /readyz HTTP/1.0",
       "OPTIONS / HTTP/1.0",
-      "HEAD /healthz HTTP/1.0\r\nHost: db.example.com",
+      "HEAD /healthz HTTP/1.0\r\nHost: readset",
     ]) {
       assert.match(await sendRawRequest(Number(new URL(cluster.urls[0]!).port), request), /^HTTP\/1.0 200/, request);
     }

@@ -15,6 +15,7 @@ import {
   type PaginatedState,
   type PaginatedSubscription,
 } from "./pagination.js";
+import { throwIfAborted } from "./platform.js";
 import { checkRequestId, copyCalls, createRequestId, type Call } from "./protocol.js";
 import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
@@ -375,7 +376,7 @@ export class ReadsetClient {
 
   #admitRequest(reference: FunctionReference | string, args: unknown, signal?: AbortSignal, requestId?: string): Call {
     try {
-      signal?.throwIfAborted();
+      throwIfAborted(signal);
       this.#checkOpen();
       if (this.#identity === OUTDATED_IDENTITY) throwOutdatedUserError();
       if (this.#queries.count + this.#mutations.count >= MAX_PENDING_REQUEST_COUNT) {

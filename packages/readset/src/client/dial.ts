@@ -1,6 +1,7 @@
 import { WebSocket } from "isows";
 import { toError } from "./errors.js";
 import type { Path } from "./path.js";
+import { decodeUtf8, throwIfAborted } from "./platform.js";
 import { PROTOCOL_VERSION, type ConnectionLine, type HelloLine } from "./protocol.js";
 import type { Server, ServerList } from "./servers.js";
 
@@ -20,8 +21,6 @@ const PROBE_HEDGE_DELAY_MS = 250;
 const DIAL_HEDGE_DELAY_MS = 1000;
 const NORMAL_CLOSURE = 1000;
 const CLOSE_TIMEOUT_MS = 1000;
-
-const partDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** A WebSocket whose hello has arrived. It keeps what the server sends until `listen` is called. */
 export class DialedSocket {
@@ -44,7 +43,7 @@ export class DialedSocket {
   }
 
   static async dial(server: Server, path: Path, timeoutMs: number, signal: AbortSignal): Promise<DialedSocket> {
-    signal.throwIfAborted();
+    throwIfAborted(signal);
     const [startedAt, dialed] = [performance.now(), new DialedSocket(server, path.maxStalenessMs)];
     const close = () => dialed.close();
     signal.addEventListener("abort", close);
@@ -98,7 +97,7 @@ export class DialedSocket {
   #setMessageHandler(onMessage: (data: string) => void, onPart?: () => void): void {
     this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       if (typeof data === "string") return onMessage(this.#parts.splice(0).join("") + data);
-      this.#parts.push(partDecoder.decode(data));
+      this.#parts.push(decodeUtf8(new Uint8Array(data)));
       onPart?.();
     };
   }
@@ -169,7 +168,7 @@ function dialFirstAvailable(
     function continueDialing(): void {
       if (remaining.length > 0 && shouldContinue(pending.size)) void dialNext(hedgeDelayMs / 2);
     }
-    signal.throwIfAborted();
+    throwIfAborted(signal);
     signal.addEventListener("abort", stopDialing);
     void dialNext(hedgeDelayMs);
   }).finally(stopDialing);

@@ -5,6 +5,7 @@ import { createAbortError, createIdentityChangeError, ReadsetError, toError } fr
 import { isSameUser, type Identity } from "./identity.js";
 import { OutboxEntry, type SaveContext } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
+import { getAbortReason } from "./platform.js";
 import { createDatedRequestId, createRequestId, decodeError, type AddressedLine } from "./protocol.js";
 import type { MutationRecord } from "./record.js";
 import type { PendingMutation, Reply } from "./types.js";
@@ -184,7 +185,7 @@ export class MutationQueue {
       isCancelled: false,
       storageRetryCount: 0,
       handleAbort: () => {
-        this.#abort(mutation, toError(request.signal?.reason));
+        this.#abort(mutation, toError(getAbortReason(request.signal!)));
         this.#sendWindow();
       },
     };

@@ -5,6 +5,7 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { v7, validate, version } from "uuid";
 import type { JsonValue } from "../server/validators.js";
 import { ReadsetError, toError, type ErrorCode } from "./errors.js";
+import { createRandomBytes, decodeUtf8 } from "./platform.js";
 
 export const PROTOCOL_VERSION = 1;
 export const MAX_GROUP_SIZE = 64;
@@ -79,7 +80,6 @@ export type ConnectionLine =
     ));
 
 const encoder = new TextEncoder();
-const decoder = new TextDecoder("utf-8", { fatal: true });
 
 /** Returns a new id for the `requestId` option. The servers accept it for 24 hours. */
 export function createRequestId(): string {
@@ -89,7 +89,7 @@ export function createRequestId(): string {
 
 /** Returns a new request id with the time `timeMs`. */
 export function createDatedRequestId(timeMs: number): string {
-  return v7({ msecs: timeMs });
+  return v7({ msecs: timeMs, random: createRandomBytes() });
 }
 
 /** A UUIDv7 starts with its time, as 12 hexadecimal digits. */
@@ -168,7 +168,7 @@ function isCount(value: unknown): value is number {
 }
 
 export function parseValue(bytes: Uint8Array): unknown {
-  return JSON.parse(decoder.decode(bytes));
+  return JSON.parse(decodeUtf8(bytes));
 }
 
 export function hashValue(bytes: Uint8Array): string {

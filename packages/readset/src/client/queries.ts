@@ -2,6 +2,7 @@ import { getBackoffMs } from "./backoff.js";
 import type { Connection } from "./connection.js";
 import { toError } from "./errors.js";
 import { isSameUser, type Identity } from "./identity.js";
+import { getAbortReason } from "./platform.js";
 import { decodeError, type AddressedLine, type Call } from "./protocol.js";
 import type { Reply } from "./types.js";
 
@@ -43,7 +44,7 @@ export class QueryRunner {
   }
 
   add(request: QueryRequest): void {
-    const handleAbort = () => this.#settle(query, toError(request.signal?.reason));
+    const handleAbort = () => this.#settle(query, toError(getAbortReason(request.signal!)));
     const { length } = JSON.stringify(request.call.args);
     const query: PendingQuery = { ...request, length, failureCount: 0, handleAbort };
     this.#queries.set(query.id, query);

@@ -67,6 +67,7 @@ export class ServerList {
     // Only a normalized URL has no part, such as a user, that could mislead the app. A promise is no consent.
     this.#advertised = urls
       .filter((url) => isServerUrl(url) && parseServer(url).name === url && !isDowngrade(url))
+      .filter((url) => !/[@\\]/.test(url)) // React Native would misread the host
       .filter((url) => (isTrustedServer(new URL(url)) as unknown) === true)
       .map(parseServer);
     if (this.#advertised.length > 0 && !urls.includes(source.name)) this.#proxyNames.add(source.name);
@@ -103,10 +104,16 @@ export class ServerList {
 }
 
 function isServerUrl(url: string): boolean {
-  return /^https?:\/\/[^/?#]+[^?#]*$/.test(url) && URL.canParse(url);
+  try {
+    return /^https?:\/\/[^/?#]+[^?#]*$/.test(url) && new URL(url).origin !== "";
+  } catch {
+    return false; // React Native has no URL.canParse
+  }
 }
 
 function parseServer(url: string): Server {
   const { origin, pathname } = new URL(url);
-  return { url, name: origin + pathname.replace(/\/+$/, "") };
+  // The URL of React Native normalizes nothing.
+  const normalOrigin = origin.toLowerCase().replace(/^(http:.*):80$|^(https:.*):443$/, "$1$2");
+  return { url, name: normalOrigin + pathname.replace(/\/+$/, "") };
 }

@@ -15,11 +15,12 @@ const TOKEN_TIMEOUT_MS = 10_000;
 /** Calls `getToken`, and returns "" for an anonymous caller. It rejects on a timeout or when `lifetime` aborts. */
 export async function fetchToken(getToken: GetToken, forceRefresh: boolean, lifetime: AbortSignal): Promise<string> {
   const call = new AbortController();
-  const abortCall = () => call.abort(new Error(`no result within ${TOKEN_TIMEOUT_MS} ms`));
+  const timeoutError = new Error(`no result within ${TOKEN_TIMEOUT_MS} ms`);
+  const abortCall = () => call.abort(timeoutError);
   const timer = setTimeout(abortCall, TOKEN_TIMEOUT_MS);
   lifetime.addEventListener("abort", abortCall);
   const timeout = new Promise<never>((_, reject) => {
-    call.signal.addEventListener("abort", () => reject(toError(call.signal.reason)));
+    call.signal.addEventListener("abort", () => reject(timeoutError));
   });
   try {
     const token: unknown = (await Promise.race([getToken({ forceRefresh, signal: call.signal }), timeout])) ?? "";

@@ -1,5 +1,6 @@
 import { callIsolated, ReadsetError, toError } from "./errors.js";
 import type { OptimisticLayer } from "./optimistic.js";
+import { getAbortReason } from "./platform.js";
 import type { Snapshot, Stream } from "./stream.js";
 import type { QueryState, Subscription } from "./types.js";
 
@@ -94,7 +95,7 @@ export abstract class Observer<State extends { timestamp: number }> implements S
       if (!Number.isSafeInteger(timestamp)) throw new TypeError(`timestamp must be an integer, got ${timestamp}`);
       const check = () => {
         const error = this.isClosed ? new ReadsetError("closed", "the subscription is closed") : this.getFinalError();
-        if (signal?.aborted) reject(toError(signal.reason));
+        if (signal?.aborted) reject(toError(getAbortReason(signal)));
         else if (error) reject(error);
         else if (this.getState().timestamp >= timestamp && !this.isLoading()) resolve(this.getState());
         else return;
