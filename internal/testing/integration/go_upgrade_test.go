@@ -19,6 +19,7 @@ func newVersionApp(version string) *readset.App {
 	app := readset.NewApp()
 	app.Version = version
 	readset.Query(app, "app:version", func(*readset.QueryContext, struct{}) (string, error) { return version, nil })
+	declareIndexedLoads(app)
 	return app
 }
 

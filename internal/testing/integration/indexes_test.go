@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
@@ -122,4 +123,37 @@ func TestIndexKindsStayExactThroughABackfillAndACrash(t *testing.T) {
 	require.NoError(t, importRow(9000))
 	waitUntil(t, "the subscription has the imported row", func() bool { return lastID.Load() == "9000" })
 	requireExactIndexes()
+}
+
+func declareIndexedLoads(app *readset.App) {
+	type load struct {
+		ID   int               `json:"id"`
+		Tags []string          `json:"tags"`
+		Drop map[string]string `json:"drop"`
+	}
+	loads := readset.NewTable[load](app, "loads", "id")
+	byZipAndTag := loads.NewUniqueIndex("by_zip_and_tag", "drop.zip", "tags")
+	readset.Mutation(app, "loads:insert", func(ctx *readset.MutationContext, row load) (bool, error) { return true, loads.Insert(ctx, &row) })
+	readset.Query(app, "loads:count", func(ctx *readset.QueryContext, _ struct{}) (int, error) {
+		rows, err := byZipAndTag.Query(ctx).In("1", "2").Contains("a").Collect()
+		return len(rows), err
+	})
+}
+
+func TestIndexKindsOfAGoApp(t *testing.T) {
+	t.Parallel()
+	address := chooseAddresses(t, 1)[0]
+	startCommand(t, withGoVersion("1", getCommand(t, "dev", "--data-dir", t.TempDir(), "--listen", address))...)
+	waitForGoVersion(t, "http://"+address, "1")
+	insertLoad := func(id, zip int) error {
+		_, err := runCommand(t, "run", "loads:insert", fmt.Sprintf(`{"id":%d,"tags":["a"],"drop":{"zip":"%d"}}`, id, zip), "--url", "http://"+address)
+		return err
+	}
+	for id := range 3 {
+		require.NoError(t, insertLoad(id, id))
+	}
+	require.ErrorContains(t, insertLoad(3, 1), `another row has the same "drop.zip" and "tags"`)
+	output, err := runCommand(t, "run", "loads:count", "--url", "http://"+address)
+	require.NoError(t, err)
+	require.Equal(t, "2\n", output)
 }
