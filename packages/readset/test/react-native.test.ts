@@ -50,7 +50,8 @@ test("offline mutations in an AsyncStorage survive a restart, and an abort takes
   proxy.setDown(true);
   const storage: MutationStorage = new MemoryStorage();
   delete storage.tryLock;
-  const [first, controller] = [startApp(t, { urls: proxy.url, storage }), new AppAbortController()];
+  const first = startApp(t, { urls: proxy.url, storage });
+  const controller = new AppAbortController() as unknown as AbortController;
   for (const entry of [1, 2]) first.mutate(api.logs.append, { id: "offline", entry }).catch(() => undefined);
   const aborted = [
     first.mutate(api.logs.append, { id: "offline", entry: 0 }, controller),
