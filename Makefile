@@ -20,6 +20,8 @@ test: node_modules/.package-lock.json test-go test-typescript
 
 # The property tests draw new cases with another RAPID_SEED, and random ones with 0.
 test-go test-quick test-race: export RAPID_SEED ?= 1
+# The servers that tests start compare every patched result with a run.
+test-go test-quick test-race test-typescript: export READSET_PATCH_CHECK_INTERVAL = 1
 test-go:
 	go test -timeout 30m ./...
 

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
@@ -88,7 +87,7 @@ func (s Selection[Row]) In(values ...any) Selection[Row] {
 
 // Contains selects the rows whose next index field, a slice, has element. Each query of an index on a slice needs it.
 func (s Selection[Row]) Contains(element any) Selection[Row] {
-	converted, err := codec.ConvertKey(element)
+	converted, err := convertKeyComponent(element)
 	s.reserveConditions(1)
 	s.query.Conditions = append(s.query.Conditions, index.Condition{Operator: index.Contains, Value: converted})
 	return s.fail(err)
@@ -131,7 +130,7 @@ func setBound(target *index.Bound, kind index.BoundKind, bound any) (err error) 
 		return errors.New("a range has at most one lower and one upper bound")
 	}
 	target.Kind = kind
-	target.Value, err = codec.ConvertKey(bound)
+	target.Value, err = convertKeyComponent(bound)
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
-	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -58,7 +57,7 @@ func appendKey(dst []value.Value, components []any) ([]value.Value, error) {
 		}
 	}
 	for _, component := range components {
-		converted, err := codec.ConvertKey(component)
+		converted, err := convertKeyComponent(component)
 		if err != nil {
 			return nil, function.NewError(errorcode.FunctionError, "key: %v", err)
 		}

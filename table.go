@@ -193,6 +193,12 @@ func (a *tableAccess[Row]) decode(stored value.Row, target *Row) error {
 	if err != nil && errors.Is(err, value.ErrCorruptRow) {
 		return a.session.AbortCorrupt(err)
 	}
+	if row := a.session.GetLastRow(); row != 0 {
+		hasFields := a.codec.TraceRow(target, a.call.Recorder, row)
+		if hasFields { // a run without a Field needs no trace
+			a.call.Recorder.Complete()
+		}
+	}
 	return a.describeError(err)
 }
 

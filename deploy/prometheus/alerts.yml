@@ -74,6 +74,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} tells subscribers that their results cannot advance."
+      - alert: ReadsetPatchMismatch
+        expr: increase(readset_query_patch_mismatches_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} patched a result that differs from a full run. Its log names the function."
 
   # Overload causes explicit refusals.
   - name: readset-overload

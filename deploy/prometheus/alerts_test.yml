@@ -78,6 +78,17 @@ tests:
           - { labels: '{alertname="ReadsetStorageOverloaded", instance="bad"}', value: 1 }
           - { labels: '{alertname="ReadsetMutationsFailing", instance="bad"}', value: 1 }
 
+  - name: a single patch mismatch
+    interval: 10s
+    input_series:
+      - { series: 'readset_query_patch_mismatches_total{instance="bad"}', values: 0x110 1x90 }
+      - { series: 'readset_query_patch_mismatches_total{instance="good"}', values: 0x200 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ReadsetPatchMismatch", instance="bad"}', value: 1 }
+
   - name: the first expired request of a process
     interval: 10s
     input_series:

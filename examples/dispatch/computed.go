@@ -44,12 +44,12 @@ type routeSummary struct {
 }
 
 func summarizeRoute(view *route) (routeSummary, error) {
-	summary := routeSummary{IsDriving: strings.HasPrefix(view.Status, "driving")}
+	summary := routeSummary{IsDriving: strings.HasPrefix(view.Status.Get(), "driving")}
 	if view.Position == nil || len(view.Stops) == 0 {
 		return summary, nil
 	}
 	nextStop, err := locateCity(view.Stops[0].City)
-	summary.MilesToNextStop = measureMiles(coordinates{view.Position.Latitude, view.Position.Longitude}, nextStop)
+	summary.MilesToNextStop = measureMiles(coordinates{view.Position.Latitude.Get(), view.Position.Longitude.Get()}, nextStop)
 	return summary, err
 }
 
@@ -59,7 +59,7 @@ type boardSummary struct {
 }
 
 func summarizeBoard(view *board) (boardSummary, error) {
-	summary := boardSummary{NoticeLength: len(utf16.Encode([]rune(view.Notice))), RatesPerMile: make([]float64, len(view.Loads))}
+	summary := boardSummary{NoticeLength: len(utf16.Encode([]rune(view.Notice.Get()))), RatesPerMile: make([]float64, len(view.Loads))}
 	origin, err := locateCity(view.City)
 	if err != nil {
 		return summary, err
@@ -106,7 +106,7 @@ type rosterSummary struct {
 
 func summarizeRoster(view *roster) (summary rosterSummary, _ error) {
 	for _, vehicle := range view.Trucks {
-		switch status := vehicle.Status; {
+		switch status := vehicle.Status.Get(); {
 		case strings.HasPrefix(status, "available"):
 			summary.AvailableCount++
 		case strings.HasPrefix(status, "driving"):

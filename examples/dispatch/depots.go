@@ -53,5 +53,5 @@ func (db *database) setNotice(ctx *readset.MutationContext, args noticeArguments
 	if err != nil {
 		return "", err
 	}
-	return row.Notice, db.depots.Patch(ctx, readset.Fields{"notice": args.Notice}, args.Depot)
+	return row.Notice.Get(), db.depots.Patch(ctx, readset.Fields{"notice": args.Notice}, args.Depot)
 }

@@ -12,8 +12,8 @@ type roster struct {
 }
 
 type rosterTruck struct {
-	ID     string `json:"id"`
-	Status string `json:"status"`
+	ID     string                `json:"id"`
+	Status readset.Field[string] `json:"status"`
 }
 
 // getFleetRoster returns the status of every truck of a team.
@@ -39,9 +39,9 @@ func (db *database) setStatus(ctx *readset.MutationContext, args statusArguments
 	if err != nil {
 		return 0, err
 	}
-	row.Status = args.Status
-	row.StatusChangeCount++
-	return row.StatusChangeCount, db.trucks.Replace(ctx, row)
+	changeCount := row.StatusChangeCount.Get() + 1
+	row.Status, row.StatusChangeCount = readset.NewField(args.Status), readset.NewField(changeCount)
+	return changeCount, db.trucks.Replace(ctx, row)
 }
 
 type historyArguments struct {
@@ -61,7 +61,7 @@ func (db *database) getTruckHistory(ctx *readset.QueryContext, args historyArgum
 	if err != nil {
 		return nil, err
 	}
-	history := &truckHistory{StatusChangeCount: row.StatusChangeCount, BookedLoads: []string{}, CheckpointTimes: []int64{}}
+	history := &truckHistory{StatusChangeCount: row.StatusChangeCount.Get(), BookedLoads: []string{}, CheckpointTimes: []int64{}}
 	bookings, err := db.bookings.Query(ctx).Eq(args.Truck).Collect()
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func (db *database) getTruckHistory(ctx *readset.QueryContext, args historyArgum
 	}
 	checkpoints, err := db.checkpoints.Query(ctx).Eq(args.Truck).Gte(args.Since).Collect()
 	for _, recorded := range checkpoints {
-		history.CheckpointTimes = append(history.CheckpointTimes, recorded.RecordedAt)
+		history.CheckpointTimes = append(history.CheckpointTimes, recorded.RecordedAt.Get())
 	}
 	return history, err
 }

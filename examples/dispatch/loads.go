@@ -14,10 +14,10 @@ type depotArguments struct {
 }
 
 type board struct {
-	Name   string      `json:"name"`
-	City   string      `json:"city"`
-	Notice string      `json:"notice"`
-	Loads  []boardLoad `json:"loads"`
+	Name   string                `json:"name"`
+	City   string                `json:"city"`
+	Notice readset.Field[string] `json:"notice"`
+	Loads  []boardLoad           `json:"loads"`
 }
 
 type boardLoad struct {

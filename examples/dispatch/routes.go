@@ -13,10 +13,10 @@ type truckArguments struct {
 }
 
 type route struct {
-	Plate    string      `json:"plate"`
-	Status   string      `json:"status"`
-	Position *position   `json:"position"`
-	Stops    []routeStop `json:"stops"`
+	Plate    string                `json:"plate"`
+	Status   readset.Field[string] `json:"status"`
+	Position *position             `json:"position"`
+	Stops    []routeStop           `json:"stops"`
 }
 
 type routeStop struct {
@@ -67,7 +67,7 @@ func (db *database) pruneCheckpoints(ctx *readset.MutationContext, args pruneArg
 		return 0, err
 	}
 	for _, row := range expired {
-		if err := db.checkpoints.Delete(ctx, args.Truck, row.RecordedAt); err != nil {
+		if err := db.checkpoints.Delete(ctx, args.Truck, row.RecordedAt.Get()); err != nil {
 			return 0, err
 		}
 	}

@@ -7,14 +7,15 @@ import (
 )
 
 // Every id starts with its district, so the rows of a district are stored together. Times are
-// seconds since the Unix epoch.
+// seconds since the Unix epoch. The fields that change most often are a readset.Field, so that
+// servers patch the results that copy them.
 
 type depot struct {
-	ID     string `json:"id"`
-	Name   string `json:"name"`
-	City   string `json:"city"`
-	Notice string `json:"notice"`
-	Notes  string `json:"notes"`
+	ID     string                `json:"id"`
+	Name   string                `json:"name"`
+	City   string                `json:"city"`
+	Notice readset.Field[string] `json:"notice"`
+	Notes  string                `json:"notes"`
 }
 
 type shipper struct {
@@ -40,11 +41,11 @@ type driver struct {
 }
 
 type truck struct {
-	ID                string `json:"id"`
-	Plate             string `json:"plate"`
-	Status            string `json:"status"`
-	StatusChangeCount int64  `json:"statusChangeCount"`
-	Notes             string `json:"notes"`
+	ID                string                `json:"id"`
+	Plate             string                `json:"plate"`
+	Status            readset.Field[string] `json:"status"`
+	StatusChangeCount readset.Field[int64]  `json:"statusChangeCount"`
+	Notes             string                `json:"notes"`
 }
 
 type team struct {
@@ -62,16 +63,16 @@ type stop struct {
 }
 
 type position struct {
-	RecordedAt int64   `json:"recordedAt"`
-	Latitude   float64 `json:"latitude"`
-	Longitude  float64 `json:"longitude"`
-	Speed      float64 `json:"speed"`
+	RecordedAt readset.Field[int64]   `json:"recordedAt"`
+	Latitude   readset.Field[float64] `json:"latitude"`
+	Longitude  readset.Field[float64] `json:"longitude"`
+	Speed      readset.Field[float64] `json:"speed"`
 }
 
 type checkpoint struct {
 	Truck string `json:"truck"`
 	position
-	Telemetry string `json:"telemetry"`
+	Telemetry readset.Field[string] `json:"telemetry"`
 }
 
 // posting is the fields of a load that its shipper sets.

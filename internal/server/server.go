@@ -60,6 +60,8 @@ type Config struct {
 	CacheBytes        int   // 0 selects the cache's default
 	ClientMemoryBytes int   // 0 selects budget.DefaultLimitBytes
 	RunMemoryBytes    int   // see cache.Config
+	// PatchCheckInterval is as in scheduler.Config.
+	PatchCheckInterval uint64
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
@@ -126,7 +128,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	s.jobs = job.NewRunner(job.Config{Store: config.Store, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
-		Registerer: metrics, Logger: config.Logger,
+		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval,
 	})
 	s.gateway = gateway.New(gateway.Config{
 		Host:           system,

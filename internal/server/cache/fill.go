@@ -190,7 +190,7 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 			name = reverseFlight + string(request.Span.End)
 		}
 		c.mutex.Lock()
-		if _, e := s.findSegment(request.Span, request.Reverse); e != nil && canWait {
+		if _, e := s.cache.findLeadingPart(request.Span, request.Reverse, s.options.At.Timestamp, s.level); e != nil && canWait {
 			c.mutex.Unlock()
 			return kv.Span{}, nil
 		}

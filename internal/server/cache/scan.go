@@ -75,7 +75,7 @@ func (s *Snapshot) trimToVisited(span kv.Span, lastKey []byte, reverse bool) kv.
 func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 	for canWait := true; s.err == nil; canWait = false {
 		frontier := s.cache.GetFrontier()
-		part, e := s.findSegment(progress.remaining, progress.reverse)
+		part, e := s.cache.findLeadingPart(progress.remaining, progress.reverse, s.options.At.Timestamp, s.level)
 		var isResolved bool
 		if e != nil {
 			if part, isResolved = s.trimToResolved(frontier, part, e, progress.reverse); isResolved {
@@ -104,22 +104,22 @@ func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 	return kv.Span{}, nil
 }
 
-// findSegment returns the cached leading part of span, or a nil entry.
-func (s *Snapshot) findSegment(span kv.Span, reverse bool) (kv.Span, entry) {
+// findLeadingPart returns the cached leading part of span, or a nil entry.
+func (c *Cache) findLeadingPart(span kv.Span, reverse bool, at kv.Timestamp, level usageLevel) (kv.Span, entry) {
 	var found *segment
 	if reverse {
-		found = s.cache.segments.findSegment(span.End, true)
+		found = c.segments.findSegment(span.End, true)
 	} else {
-		found = s.cache.segments.findSegment(span.Start, false)
+		found = c.segments.findSegment(span.Start, false)
 	}
 	if found == nil {
 		return kv.Span{}, nil
 	}
 	e := found.entry.load()
-	if !e.isValidAt(s.options.At.Timestamp) {
+	if !e.isValidAt(at) {
 		return kv.Span{}, nil
 	}
-	found.usage.raise(s.level)
+	found.usage.raise(level)
 	if bytes.Compare(found.span.Start, span.Start) > 0 {
 		span.Start = found.span.Start
 	}

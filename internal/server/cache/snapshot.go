@@ -102,6 +102,7 @@ type runState struct {
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
+	spanCount                         int
 	reservedBytes                     int // the estimate of its memory up to which the run may continue
 	hasDiscardedFetched               bool
 }
@@ -159,11 +160,15 @@ func (s *Snapshot) GetReadSet() ReadSet {
 	return s.readSet
 }
 
+// CountSpans returns the number of spans in GetReadSet.
+func (s *Snapshot) CountSpans() int { return s.spanCount }
+
 // GetAddedSpans returns the spans read that are not in Options.Previous, and perhaps some that are.
 func (s *Snapshot) GetAddedSpans() ReadSet { return s.added }
 
 // recordSpan reports whether span is known to be in Options.Previous.
 func (s *Snapshot) recordSpan(span kv.Span) bool {
+	s.spanCount++
 	offset := len(s.GetReadSet())
 	s.readSet = s.readSet.appendSpan(span)
 	if s.replay.matchSpan(s.readSet[offset:]) {
@@ -177,6 +182,7 @@ func (s *Snapshot) recordSpan(span kv.Span) bool {
 func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	value, isTaken := s.replay.takeNext(key)
 	if isTaken {
+		s.spanCount++
 		s.takePrefetched(key)
 	} else {
 		value = s.findValue(key)

@@ -50,6 +50,10 @@ func (c compiler) compile(goType reflect.Type) *Codec {
 	}
 	compiled := &Codec{goType: goType, kind: goType.Kind(), size: goType.Size()}
 	c[goType] = compiled
+	if scalar := findTracedType(goType); scalar != nil {
+		compiled.kind, compiled.element = tracedKind, c.compile(scalar)
+		return compiled
+	}
 	isFlat := true
 	if compiled.kind == reflect.Struct {
 		isFlat = c.resolveFields(compiled)

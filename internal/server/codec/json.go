@@ -153,6 +153,8 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 			return c.element.appendJSON(dst, target, depth+1)
 		}
 		return append(dst, "null"...), nil
+	case tracedKind:
+		return c.appendTraced(dst, source)
 	case reflect.Slice:
 		return c.appendSlice(dst, (*sliceHeader)(source), depth)
 	case reflect.Struct:

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -20,6 +21,9 @@ import (
 type RowCodec[T any] struct {
 	columns []rowColumn
 	targets []target // by column id
+	// The columns whose fields are a Traced, and the columns of all other fields.
+	tracedColumnIDs []int
+	plainColumns    patch.Columns
 }
 
 // target is where Decode stores a column. Its codec is nil if T has no such field.
@@ -48,6 +52,11 @@ func (t Typed[T]) BindTable(table *schema.Table) (*RowCodec[T], error) {
 		member.isOmitEmpty = member.isOmitEmpty || member.name == schema.GeneratedKeyField
 		bound.columns = append(bound.columns, rowColumn{field: member, id: column.ID})
 		bound.targets[column.ID] = target{member.offset, member.codec.kind, member.codec, member.codec.callsDecoder}
+		if member.codec.kind == tracedKind {
+			bound.tracedColumnIDs = append(bound.tracedColumnIDs, column.ID)
+		} else {
+			bound.plainColumns |= patch.NewColumns(column.ID)
+		}
 	}
 	for _, index := range append([]*schema.Index{table.Primary}, table.Indexes...) {
 		for _, indexed := range index.Fields {
@@ -213,6 +222,8 @@ func (c *Codec) assign(stored *value.Value, target unsafe.Pointer) error {
 		*(*int64)(target) = integer
 	case c.kind == reflect.Int && isInteger && int64(int(integer)) == integer:
 		*(*int)(target) = int(integer)
+	case c.kind == tracedKind:
+		return c.element.assign(stored, unsafe.Add(target, tracedValueOffset))
 	case c.kind == reflect.Pointer && stored.Kind != value.Null:
 		element := reflect.New(c.element.goType).UnsafePointer()
 		*(*unsafe.Pointer)(target) = element
@@ -249,6 +260,9 @@ func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {
 			return value.Value{}, nil
 		}
 		c = c.element
+	}
+	if c.kind == tracedKind {
+		c, source = c.element, unsafe.Add(source, tracedValueOffset)
 	}
 	if isScalar(c.kind) {
 		return convertScalar(reflect.NewAt(c.goType, source).Elem())

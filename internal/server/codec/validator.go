@@ -77,7 +77,7 @@ func (c *Codec) DeclareKeyField(name string, fields []schema.Field) error {
 		return nil
 	case member.codec.dereference().isList():
 		return member.codec.checkIndexedPath(name, nil)
-	case !isScalar(member.codec.dereference().kind):
+	case !isScalar(member.codec.dereference().kind) && member.codec.kind != tracedKind:
 		return fmt.Errorf("field %q of type %v must be a string, bool, integer or float64", name, member.codec.goType)
 	case member.codec.kind != reflect.Pointer && (member.isOmitEmpty || member.isOmitZero):
 		return fmt.Errorf("field %q omits its zero value, so a query for that value would find nothing; "+
@@ -191,6 +191,9 @@ func (b *validatorBuilder) buildField(member *field, stored *Codec) (schema.Fiel
 			validator = new(makeNullable(validator))
 		}
 	}
+	if member.codec.kind == tracedKind && (member.isOmitEmpty || member.isQuoted) {
+		return schema.Field{}, fmt.Errorf(`field %q: the tag options "omitempty" and "string" have no effect on a readset.Field; use "omitzero", or a plain type`, member.name)
+	}
 	isOptional := member.isOmitEmpty || member.isOmitZero || member.mayBeAbsent || member.codec.kind == reflect.Pointer
 	return schema.Field{Name: member.name, Validator: validator, IsOptional: isOptional}, nil
 }
@@ -200,6 +203,9 @@ func makeNullable(element *schema.Validator) schema.Validator {
 }
 
 func (b *validatorBuilder) build(c *Codec) (_ *schema.Validator, err error) {
+	if c.kind == tracedKind {
+		return b.build(c.element)
+	}
 	if ancestor := b.ancestors[c]; ancestor != nil {
 		b.hasOpaqueType = true
 		return &schema.Validator{Type: schema.TypeAny, Go: schema.GoConstraint{Decoder: c.goType.String()}, Recursion: ancestor}, nil

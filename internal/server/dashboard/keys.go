@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/keyspace"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -78,6 +79,18 @@ func (k keyDescriber) describeKey(key []byte) string {
 	}
 	text, _ := k.decodeKey(key)
 	return text
+}
+
+// describeObstacle returns a field such as trucks.status, or "" if obstacle is nil or its column is unknown.
+func (k keyDescriber) describeObstacle(obstacle *patch.Obstacle) string {
+	if obstacle == nil {
+		return ""
+	}
+	index := k.findIndex(obstacle.RowKey)
+	if index == nil || obstacle.ColumnID >= len(index.Table.Columns) {
+		return ""
+	}
+	return index.Table.Name + "." + index.Table.Columns[obstacle.ColumnID].Name
 }
 
 // describeBound also recognizes the results of kv.GetSuccessor and kv.GetPrefixEnd, which are not

@@ -60,6 +60,9 @@ func (d *Dashboard) buildQueryReport(*http.Request) (any, error) {
 func (d *Dashboard) collectQueries() queryReport {
 	statistics, keys := d.config.Scheduler.GetStatistics(), d.newKeyDescriber()
 	report := queryReport{Functions: statistics.Functions}
+	for index, source := range report.Functions {
+		report.Functions[index].ObstacleField = keys.describeObstacle(source.Obstacle)
+	}
 	for _, source := range statistics.CostliestQueries {
 		described := query{QueryStatistics: source, ServerCount: 1}
 		described.Arguments = truncateText(source.Arguments, maxArgumentRunes)
@@ -109,6 +112,7 @@ func mergeFunction(sum *scheduler.FunctionStatistics, added scheduler.FunctionSt
 		return false
 	}
 	sum.RunCount, sum.RunSeconds = sum.RunCount+added.RunCount, sum.RunSeconds+added.RunSeconds
+	sum.PatchCount, sum.ObstacleField = sum.PatchCount+added.PatchCount, cmp.Or(sum.ObstacleField, added.ObstacleField)
 	return true
 }
 

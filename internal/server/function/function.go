@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 // Snapshot reads the key space at one timestamp and records the read set. Calls may block on
@@ -43,6 +44,8 @@ type Call struct {
 	WallClock     time.Time
 	Seed          [32]byte
 	ClaimObserver ClaimObserver // may be nil
+	// Recorder, if not nil, receives the trace of a query. Snapshot is then the snapshot whose spans it counts.
+	Recorder *patch.Recorder
 	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
 	Coroutine *coroutine.Runner
 }

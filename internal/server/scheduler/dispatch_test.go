@@ -60,7 +60,10 @@ func BenchmarkDispatch(b *testing.B) {
 	h := host.NewSystem()
 	store := kvtest.NewStore(h)
 	node := catalogtest.StartApp(b, store, dispatch.NewApp())
-	s := scheduler.New(scheduler.Config{Host: h, Store: store, Cache: node.Cache, Catalog: node.Catalog, Pool: batch.NewPool(h, runtime.GOMAXPROCS(0), store.Flush)})
+	s := scheduler.New(scheduler.Config{
+		Host: h, Store: store, Cache: node.Cache, Catalog: node.Catalog, Pool: batch.NewPool(h, runtime.GOMAXPROCS(0), store.Flush),
+		PatchCheckInterval: scheduler.DefaultPatchCheckInterval,
+	})
 	defer s.Close()
 	fleet := workload.Fleet{Seed: 1, IDPrefix: "prefix-", DistrictCount: districtCount, CheckpointsPerTruck: 2}
 	encode := func(arguments any) []byte {

@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 // chooseEarlier returns the lower timestamp that is not 0, if any.
@@ -64,11 +65,13 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 			l.stamp, l.markCount = stamp, 0
 		}
 		l.markedIDs = l.markedIDs[:0]
+		written := patch.NewKeyFilter(l.keys[index])
 		for _, id := range ids {
 			// The commit of a cached key is reported with its value, and so may follow a newer one. The query is late by its age.
 			if changedAt := &l.cells.getCell(id).changedAt; raiseTimestamp(changedAt, stamp.Timestamp) || changedAt.Load() > stamp.Timestamp {
 				l.markedIDs = append(l.markedIDs, id)
 			}
+			l.cells.getCell(id).markKeys(written)
 		}
 		l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids))
 		l.markCount += len(l.markedIDs)
@@ -110,6 +113,7 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 		defer q.mutex.Unlock()
 		if !q.isRemoved.Load() && q.readSet.OverlapsAny(spans) {
 			raiseTimestamp(&q.cell.changedAt, stamp.Timestamp)
+			q.cell.markKeys(patch.AllKeys)
 			if label := q.current.label.Timestamp; label < stamp.Timestamp {
 				q.firstChangedAt = chooseEarlier(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
 			}

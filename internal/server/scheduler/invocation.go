@@ -17,6 +17,7 @@ type profile struct {
 	flow           batch.Flow
 	runCount       atomic.Uint64
 	runNanoseconds atomic.Int64
+	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.
 	claimSets [][]string

@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 const (
@@ -24,6 +25,8 @@ type queryCell struct {
 	changedAt atomic.Uint64
 	// settledLabel is the label of the last refresh that has delivered its result and registered its read set.
 	settledLabel atomic.Uint64
+	// changedKeys is a patch.KeyFilter of the keys that the commits above the label wrote.
+	changedKeys atomic.Uint64
 	// isPending is false only if the query is idle and owes its members no label.
 	isPending atomic.Bool
 	// The oldest and the newest change that await the pass of a herd, or nil. A query is in one pass at a time, however many
@@ -42,6 +45,7 @@ func (c *queryCells) resetCell(id uint32) *queryCell {
 	cell := c.getCell(id)
 	cell.changedAt.Store(0)
 	cell.settledLabel.Store(0)
+	cell.changedKeys.Store(0)
 	return cell
 }
 
@@ -52,6 +56,9 @@ type query struct {
 	invocation
 	isRemoved atomic.Bool
 	cell      *queryCell // passes to another query once this one is removed
+
+	// trace describes the current result, or is empty. It belongs to the refresh in progress.
+	trace patch.Trace
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -78,6 +85,7 @@ func (q *query) getLabel() kv.Timestamp {
 // prefetchInputs starts loading what a refresh will read, so that it waits for memory once.
 func (q *query) prefetchInputs() {
 	memory.PrefetchSlice(q.readSet, maxPrefetchBytes)
+	memory.PrefetchSlice(q.trace, maxPrefetchBytes)
 	memory.PrefetchSlice(q.arguments, maxPrefetchBytes)
 	memory.Prefetch(q.current.result)
 	memory.Prefetch(q.caller)

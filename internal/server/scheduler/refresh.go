@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 // readTimeout is how long a run waits without an answer from storage, and in all once its query has no members.
@@ -35,7 +36,7 @@ type refresh struct {
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
 
-// RunJob refreshes the query, by running it or by relabeling its result.
+// RunJob refreshes the query, by running it, or by patching or relabeling its result.
 func (q *query) RunJob(owner *batch.Worker) {
 	memory.Prefetch(q)
 	s := q.scheduler
@@ -61,12 +62,24 @@ func (q *query) RunJob(owner *batch.Worker) {
 		}
 		return
 	}
-	r.functionVersion = callee.Version()
 	if previous := r.previous.result; previous != nil {
 		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
 	}
+	patched, isPatched := s.patchResult(&r, w, callee.Version())
+	needsRun := !isPatched || s.countPatch(q)
+	if needsRun {
+		s.runQuery(&r, w, callee, arguments, patched)
+	} else {
+		s.publishPatch(&r, w, patched)
+	}
+}
+
+// runQuery ends a refresh by a run. patched, unless nil, is a result that the run checks.
+func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments, patched []byte) {
+	q := r.query
+	r.functionVersion = callee.Version()
 	startTime := s.host.Now()
-	w.running = r
+	w.running = *r
 	isStalled := s.isStalled
 	if r.wasAborted {
 		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
@@ -80,14 +93,16 @@ func (q *query) RunJob(owner *batch.Worker) {
 		err = function.NewError(errorcode.LimitExceeded, "%s read from storage for %v, until its snapshot was no longer retained", q.profile.name, runTime.Round(time.Second))
 	}
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
-		s.abortRun(&r, unresolved.Span, outcome.ClaimsRead)
+		s.abortRun(r, unresolved.Span, outcome.ClaimsRead)
 	} else if stalled, ok := errors.AsType[*cache.StalledError](err); ok {
 		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
-		s.abortRun(&r, stalled.Span, outcome.ClaimsRead)
+		s.abortRun(r, stalled.Span, outcome.ClaimsRead)
 	} else if err != nil {
-		s.failRefresh(&r, err, outcome.ClaimsRead)
+		s.failRefresh(r, err, outcome.ClaimsRead)
+	} else if patched != nil && s.checkPatch(r, w, patched, &outcome) {
+		s.publishPatch(r, w, patched) // so that later checks cover the patched trace too
 	} else {
-		s.publishRun(&r, w, &outcome, runTime)
+		s.publishRun(r, w, &outcome, runTime)
 	}
 }
 
@@ -204,8 +219,12 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	if r.stamp.CatalogVersion != r.previous.label.CatalogVersion {
 		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
 	}
+	w.trace = w.recorder.AppendTrace(w.trace[:0])
+	if !bytes.Equal(q.trace, w.trace) {
+		q.trace = append(patch.Trace(nil), w.trace...)
+	}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.class.IsHerd() || r.class == batch.Background, readSetBytes: readSetBytes}
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority(), readSetBytes: readSetBytes, traceBytes: len(q.trace)}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
@@ -239,6 +258,8 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	}
 	s.fanOut(q, recipients, labeled, pending)
 }
+
+func (r *refresh) isLowPriority() bool { return r.class.IsHerd() || r.class == batch.Background }
 
 // adoptReadSet replaces r.readSet, and reports whether it has to be registered. A query for the newest
 // rows of a range narrows that range with each insert. The index keeps the wider one, until a run
@@ -276,8 +297,10 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	}
 	s.recordPush(q, label)
 	q.cell.settledLabel.Store(label.Timestamp)
+	q.cell.clearKeys(label.Timestamp)
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
+		q.cell.markKeys(patch.AllKeys)
 		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
 		s.scheduleChange(q, missed, batch.Update)
 	}

@@ -17,7 +17,7 @@ type MemberObserver interface {
 
 // GetRetainedBytes estimates the memory of the result and of its query's read set.
 func (r *Result) GetRetainedBytes() int {
-	byteCount := cap(r.Value) + readSetFactor*r.readSetBytes
+	byteCount := cap(r.Value) + readSetFactor*r.readSetBytes + r.traceBytes
 	if r.Thrown != nil {
 		byteCount += len(r.Thrown.Message) + len(r.Thrown.Data) + len(r.Thrown.Detail)
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Pool       *batch.Pool
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// PatchCheckInterval is the number of patches of a function for each patch that a run checks. 0 checks every patch.
+	PatchCheckInterval uint64
 }
 
 // Scheduler is safe for concurrent use.
@@ -50,8 +52,9 @@ type Scheduler struct {
 	catalog function.Catalog
 	logger  *slog.Logger
 
-	startTime time.Duration
-	thrownLog function.ThrownLog
+	startTime          time.Duration
+	patchCheckInterval uint64
+	thrownLog          function.ThrownLog
 
 	metrics metrics
 	pool    *batch.Pool
@@ -114,6 +117,7 @@ func New(config Config) *Scheduler {
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
 		profiles:     map[string]*profile{},
 	}
+	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
 	s.isStalled = s.cache.IsStalled
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.samples.Store(&[]*timestampSample{s.lastProbe.Load()})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 const (
@@ -45,6 +46,11 @@ type FunctionStatistics struct {
 	Function   string  `json:"function"`
 	RunCount   uint64  `json:"runCount"`
 	RunSeconds float64 `json:"runSeconds"`
+	// PatchCount is the number of patches, which RunCount does not include.
+	PatchCount uint64 `json:"patchCount"`
+	// Obstacle is a recent reason for a run instead of a patch, or nil. The dashboard names it in ObstacleField.
+	Obstacle      *patch.Obstacle `json:"-"`
+	ObstacleField string          `json:"obstacleField"`
 }
 
 // QueryStatistics describes one shared query.
@@ -172,7 +178,9 @@ func (s *Scheduler) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	for _, p := range s.profiles {
 		runSeconds := time.Duration(p.runNanoseconds.Load()).Seconds()
-		statistics.Functions = append(statistics.Functions, FunctionStatistics{p.name, p.runCount.Load(), runSeconds})
+		statistics.Functions = append(statistics.Functions, FunctionStatistics{
+			Function: p.name, RunCount: p.runCount.Load(), RunSeconds: runSeconds, PatchCount: p.patchCount.Load(), Obstacle: p.obstacle.Load(),
+		})
 	}
 	slices.SortFunc(statistics.Functions, func(a, b FunctionStatistics) int {
 		return cmp.Or(cmp.Compare(b.RunSeconds, a.RunSeconds), cmp.Compare(a.Function, b.Function))
@@ -183,7 +191,7 @@ func (s *Scheduler) GetStatistics() Statistics {
 
 func (q *query) describe() QueryStatistics {
 	described := QueryStatistics{
-		FunctionStatistics: FunctionStatistics{q.profile.name, q.runCount, q.runTime.Seconds()},
+		FunctionStatistics: FunctionStatistics{Function: q.profile.name, RunCount: q.runCount, RunSeconds: q.runTime.Seconds()},
 		Arguments:          string(q.arguments),
 		ClaimsRead:         q.claimNames,
 		SubscriberCount:    q.memberCount,

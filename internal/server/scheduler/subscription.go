@@ -34,7 +34,7 @@ type Result struct {
 	// Encoding belongs to the sinks, which cache their wire form in it.
 	Encoding atomic.Value
 
-	readSetBytes int // of the run that made it
+	readSetBytes, traceBytes int // of the run that made it
 }
 
 func (r *Result) isEqual(outcome *function.Outcome) bool {

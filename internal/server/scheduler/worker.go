@@ -7,6 +7,7 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 // worker is the memory that the runs of one batch.Worker reuse. It is the cache.Blocker of each.
@@ -15,6 +16,9 @@ type worker struct {
 	*batch.Worker
 	snapshot *cache.Snapshot
 	call     function.Call
+	recorder patch.Recorder
+	trace    patch.Trace
+	patcher  patch.Patcher
 
 	// Of the current run:
 	needsPermit bool // once it reads storage
@@ -43,8 +47,10 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	options.Timeout, options.Blocker = readTimeout, w
 	w.needsPermit, w.permit = options.IsQuery && options.Previous == nil, batch.Permit{}
 	w.snapshot.Begin(options)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, Coroutine: &w.Coroutine}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, Recorder: &w.recorder, Coroutine: &w.Coroutine}
+	w.recorder.Begin(w.snapshot)
 	outcome, err := callee.Run(&w.call)
+	w.recorder.End()
 	w.snapshot.End()
 	w.permit.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)

@@ -66,6 +66,7 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 			acceptedCount++
 		}
 	}
+	s.call.Recorder.MarkKeys(iterator.firstRow)
 	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.last.Key) + iterator.getCursorSuffix()}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -32,7 +33,9 @@ type Iterator struct {
 	batchBytes   int
 	fetchedCount int
 	isExhausted  bool // the snapshot has no entry beyond entries
-	visit        func(key, value []byte) bool
+	// firstRow identifies the first of entries in the trace of the run, or is 0.
+	firstRow patch.RowID
+	visit    func(key, value []byte) bool
 }
 
 // LoopBatchSize is the expectedCount of a loop that may end at any row.
@@ -84,6 +87,10 @@ func (it *Iterator) Next() (value.Row, error) {
 		}
 		if entry.Value != nil && !it.index.IsPrimary() {
 			return it.readReferencedRow(entry)
+		}
+		session.lastRow = 0
+		if it.firstRow != 0 {
+			session.lastRow = it.firstRow + patch.RowID(it.position-1)
 		}
 		if err := session.chargeRead(len(entry.Value)); err != nil || entry.Value != nil {
 			return entry.Value, err
@@ -184,6 +191,8 @@ func (it *Iterator) fetchBatch() error {
 	session := it.session
 	clear(it.entries)
 	it.entries, it.position, it.batchBytes, it.isExhausted = it.entries[:0], 0, 0, true
+	session.call.Recorder.MarkKeys(it.firstRow) // this batch starts at the last key of the previous batch
+	it.firstRow = 0
 	if err := it.scanBatch(); err != nil {
 		return session.Abort(err)
 	}
@@ -193,6 +202,7 @@ func (it *Iterator) fetchBatch() error {
 	it.fetchedCount += len(it.entries)
 	it.batchSize = min(max(it.fetchedCount, minBatchSize), maxBatchSize)
 	if it.index.IsPrimary() {
+		it.traceBatch()
 		return nil
 	}
 	session.referenced.Reset()
@@ -204,6 +214,21 @@ func (it *Iterator) fetchBatch() error {
 		session.referenced.add(extended)
 	}
 	return session.prefetchKeys(session.referenced.keys)
+}
+
+// traceBatch leaves a batch that is merged from several scans untraced.
+func (it *Iterator) traceBatch() {
+	if len(it.spans) != 1 {
+		return
+	}
+	flags := patch.KeysUnused
+	if it.descending {
+		flags |= patch.Reverse
+	}
+	if !it.isExhausted {
+		flags |= patch.Limited
+	}
+	it.firstRow = it.session.call.Recorder.AddRead(len(it.entries), flags)
 }
 
 // scanBatch passes the snapshot's next entries to appendEntry, until that returns false.

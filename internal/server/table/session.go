@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -44,6 +45,7 @@ type Session struct {
 	claimsRead []string
 	ids        IDSequence
 	usage      usage
+	lastRow    patch.RowID
 
 	scratch
 }
@@ -110,6 +112,9 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		// As a result, the error would register the whole read set, and each write to that would repeat the run.
 		return function.Outcome{ClaimsRead: s.claimsRead}, thrown
 	}
+	if thrown != nil || s.usage.readBytes > patch.MaxBytes || s.exceedsReadLimit() {
+		s.call.Recorder.Discard()
+	}
 	if thrown != nil {
 		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil
 	}
@@ -132,6 +137,9 @@ func (s *Session) GetClaim(name string) (claim string, exists bool) {
 	return claim, exists
 }
 
+// GetLastRow identifies in the trace of the run the row that the session or one of its iterators has returned last.
+func (s *Session) GetLastRow() patch.RowID { return s.lastRow }
+
 // read returns the value of key as of the session's own writes, or nil.
 func (s *Session) read(key []byte) ([]byte, error) { return s.readValue(key, false) }
 
@@ -152,6 +160,10 @@ func (s *Session) readValue(key []byte, isBeforeWrite bool) (stored []byte, err 
 	}
 	if err != nil {
 		return nil, s.Abort(err)
+	}
+	s.lastRow = 0
+	if stored != nil {
+		s.lastRow = s.call.Recorder.AddRead(1, 0)
 	}
 	return stored, s.chargeRead(len(stored))
 }

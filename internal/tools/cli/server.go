@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
+	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
 )
 
@@ -40,6 +41,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.Duration("heartbeat-interval", 0, "")
 	_ = flags.MarkDeprecated("heartbeat-interval", "it has no effect; heartbeats follow each client's maxStalenessMs") // the flag exists
+	flags.Uint64Var(&config.PatchCheckInterval, "patch-check-interval", scheduler.DefaultPatchCheckInterval,
+		"compare one in this many patched results of each function with a full run; 1 compares all")
 	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
 	flags.Var(&f.memory.clients, "client-memory", "memory for the requests, results and buffers of clients (default: a third of --memory without the cache)")
 }

@@ -95,7 +95,16 @@ export function renderQueries(signal: AbortSignal): HTMLElement {
     "There are no subscriptions.",
   );
   const functions = createTable<FunctionCost>(
-    [{ title: "Function", render: (cost) => cost.function }, ...costColumns],
+    [
+      { title: "Function", render: (cost) => cost.function },
+      ...costColumns,
+      {
+        title: "Patched",
+        isNumeric: true,
+        render: ({ patchCount, runCount }) => `${Math.round((100 * patchCount) / Math.max(patchCount + runCount, 1))}%`,
+      },
+      { title: "Run forced by", render: (cost) => cost.obstacleField },
+    ],
     "No query has run.",
   );
   const keys = createTable<NonNullable<QueryReport["keys"]>[number]>(

@@ -76,6 +76,8 @@ export interface FunctionCost {
   function: string;
   runCount: number;
   runSeconds: number;
+  patchCount: number;
+  obstacleField: string;
 }
 
 export interface QueryCost extends FunctionCost {

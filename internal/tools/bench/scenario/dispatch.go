@@ -55,6 +55,7 @@ type DispatchReport struct {
 	ChangedResultsPerCommit float64 `json:"changedResultsPerCommit"`
 	RerunsPerSecond         float64 `json:"rerunsPerSecond"`
 	RerunsPerCommit         float64 `json:"rerunsPerCommit"`
+	PatchesPerCommit        float64 `json:"patchesPerCommit"`
 	StorageReadsPerSecond   float64 `json:"storageReadsPerSecond"`
 	// OneParticipantShare is the fraction of the storage transactions that committed in a single region.
 	OneParticipantShare float64 `json:"oneParticipantShare"`
@@ -161,6 +162,7 @@ func (r *run) makeDispatchReport(findings *checker.Findings, measured period) *D
 		ChangedResultsPerCommit: divide(after.totals.ChangedResults-before.totals.ChangedResults, statistics.Commits),
 		RerunsPerSecond:         divide(reruns, seconds),
 		RerunsPerCommit:         divide(reruns, statistics.Commits),
+		PatchesPerCommit:        divide(after.usage.Patches-before.usage.Patches, statistics.Commits),
 		StorageReadsPerSecond:   divide(after.usage.StorageReads-before.usage.StorageReads, seconds),
 		OneParticipantShare:     computeOneParticipantShare(before.usage, after.usage),
 		RefusalCount:            after.totals.Retries - before.totals.Retries,
@@ -209,8 +211,8 @@ func (r *DispatchReport) WriteText(output io.Writer) {
 	printLine(output, "\n%d subscriptions, %d intervals (%d distinct)", r.SubscriptionCount, r.IntervalCount, r.DistinctIntervalCount)
 	printLine(output, "per second: %.0f commits, %.0f pushes of %.0f bytes, %.0f re-runs, %.0f storage reads; %.1f%% of commits have one participant",
 		r.CommitsPerSecond, r.PushesPerSecond, r.BytesPerPush, r.RerunsPerSecond, r.StorageReadsPerSecond, 100*r.OneParticipantShare)
-	printLine(output, "per commit: %.1f changed results, %.1f re-runs; %d refusals and %d late updates in %.0f s",
-		r.ChangedResultsPerCommit, r.RerunsPerCommit, r.RefusalCount, r.LateUpdateCount, r.Seconds)
+	printLine(output, "per commit: %.1f changed results, %.1f re-runs, %.1f patches; %d refusals and %d late updates in %.0f s",
+		r.ChangedResultsPerCommit, r.RerunsPerCommit, r.PatchesPerCommit, r.RefusalCount, r.LateUpdateCount, r.Seconds)
 	printLine(output, "cores: %.2f storage, %.2f subscription servers, %.2f generator; %.0f subscriptions per server core",
 		r.StorageCPUCores, r.SubscriptionServerCPUCores, r.GeneratorCPUCores, r.SubscriptionsPerCore)
 	printLine(output, "peak memory: %d MiB storage, %d MiB subscription servers", r.StoragePeakMemory, r.ServerPeakMemory)

@@ -306,6 +306,9 @@ func (r *run) finish(ctx context.Context, audits ...generator.Audit) (*checker.F
 			return nil, err
 		}
 	}
+	if mismatchCount := r.monitor.ReadUsage(ctx).PatchMismatches; mismatchCount > 0 {
+		return nil, fmt.Errorf("%.0f patched results differed from a full run; the servers' logs name the functions", mismatchCount)
+	}
 	r.Logger.Info("check the history")
 	return r.pool.Check(ctx, r.windows)
 }
