@@ -422,3 +422,17 @@ test("a lock of a page that is being evicted is requested several times, and a r
   const tryLock = (name: string) => Promise.resolve(refusalCounts[name]!-- > 0 ? undefined : () => Promise.resolve());
   assert.deepEqual([...(await acquireFreeLocks(tryLock, ["cached", "free", "running"])).keys()], ["free", "cached"]);
 });
+
+test("the answer of the storage sets the timer of the next scan, since a hidden tab delays chains of timers", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const hasScanTimer = () => timers.mock.calls.some(({ stack }) => stack.stack?.includes("Synchronization"));
+  let finishListing: (keys: string[]) => void;
+  t.mock.method(storage, "getAllKeys", () => new Promise<string[]>((resolve) => (finishListing = resolve)), {
+    times: 1,
+  });
+  await startClient();
+  assert.equal(hasScanTimer(), false);
+  finishListing!([]);
+  await waitUntil(hasScanTimer);
+});

@@ -15,8 +15,8 @@ const MAX_WINDOW_COUNT = 256;
 const MAX_WINDOW_LENGTH = 1024 * 1024;
 /** No app has this function. A call of it has no effect, and gets `request_expired` if ids of its time have expired. */
 const PROBE_FUNCTION = "#requestIdProbe";
-/** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
-const STORAGE_INTERVAL_MS = 10_000;
+/** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. A hidden tab adds 1 s. */
+const STORAGE_INTERVAL_MS = 8000;
 /** A call waits for this many retries of a storage that blocks the queue, and is then rejected. */
 const MAX_STORAGE_RETRY_COUNT = 5;
 const STORAGE_RETRY_MS = 1000;
