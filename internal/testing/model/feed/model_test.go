@@ -36,3 +36,21 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayIsSafe(t *testing.T) {
+	model.RequireSafe(t, relayProtocol{timestampCount: 5}, goalRelayedDeposed, goalRelayAfterGap)
+}
+
+func TestEachRelayRuleIsNeeded(t *testing.T) {
+	for defect, expected := range map[defect]model.Property{
+		relayJoinsGap:     completeFrames,
+		relayBelowFloor:   completeFrames,
+		relayEndsAtClock:  completeFrames,
+		relayTrustsAnswer: completeFrames,
+		relayKeepsFence:   soundFence,
+	} {
+		t.Run(string(defect), func(t *testing.T) {
+			model.RequireViolation(t, relayProtocol{timestampCount: 3, defect: defect}, expected)
+		})
+	}
+}

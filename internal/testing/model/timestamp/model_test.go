@@ -35,3 +35,15 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayIsSafe(t *testing.T) {
+	model.RequireSafe(t, relayProtocol{timestampCount: 4}, goalAnswerAfterCrash, goalRelayAndDirect, goalRelayedDeposed)
+}
+
+func TestEachRelayRuleIsNeeded(t *testing.T) {
+	for _, defect := range []defect{joinsSentBatch, relayWithoutVotes, reusedBatchID, anyRelayAnswer} {
+		t.Run(string(defect), func(t *testing.T) {
+			model.RequireViolation(t, relayProtocol{timestampCount: 3, defect: defect}, realTimeOrder)
+		})
+	}
+}
