@@ -81,10 +81,20 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 		}
 		return !isValid
 	case *wire.Message_TimestampsRequest:
-		n.OracleServer.ReceiveRequest(to, body.TimestampsRequest)
+		if body.TimestampsRequest.GetIsRelayed() {
+			n.OracleClient.Forward(to, body.TimestampsRequest)
+		} else {
+			n.OracleServer.ReceiveRequest(to, body.TimestampsRequest)
+		}
 	case *wire.Message_FollowIntents:
 		n.directory.hasHeardServer.Store(true)
-		n.OracleServer.ReceiveFollow(to, body.FollowIntents)
+		if body.FollowIntents.GetIsRelayed() {
+			n.intentRelay.ReceiveFollow(to, body.FollowIntents, n.Host.Now())
+		} else {
+			n.OracleServer.ReceiveFollow(to, body.FollowIntents)
+		}
+	case *wire.Message_IntentFrame:
+		n.intentRelay.ReceiveFrame(to.RequestID, body.IntentFrame, n.Host.Now())
 	case *wire.Message_Timestamps:
 		n.OracleClient.Receive(to.Address, to.RequestID, body.Timestamps, n.Host.Now())
 	case *wire.Message_WatchRoutes, *wire.Message_ReportAck:

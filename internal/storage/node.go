@@ -44,16 +44,17 @@ const (
 // Node is a running storage node. Its methods are safe for concurrent use.
 type Node struct {
 	actor.Environment
-	config     Config
-	identity   *peer.Identity
-	info       atomic.Pointer[wire.ClusterInfo] // empty until the store knows its cluster
-	outbox     *outbox
-	flusher    *batch.Flusher
-	regions    *actor.Table
-	member     *member
-	directory  *directoryService
-	watermarks watermarkTable
-	copy       copyCheck
+	config      Config
+	identity    *peer.Identity
+	info        atomic.Pointer[wire.ClusterInfo] // empty until the store knows its cluster
+	outbox      *outbox
+	flusher     *batch.Flusher
+	regions     *actor.Table
+	member      *member
+	directory   *directoryService
+	intentRelay *oracle.IntentRelay
+	watermarks  watermarkTable
+	copy        copyCheck
 
 	isDraining, isSilent, isStopping atomic.Bool
 	tickerSignal, checkpointSignal   host.Signal
@@ -133,6 +134,9 @@ func (n *Node) connectComponents() {
 	if info := n.info.Load(); info.ClusterId != 0 {
 		n.OracleClient.SetClusterInfo(info)
 	}
+	n.intentRelay = &oracle.IntentRelay{
+		Send: n.outbox.queue, NewRequestID: n.outbox.newRequestID, GetOracleAddress: n.OracleClient.GetLeaderAddress, MaxIntentBytes: tuning.MaxHistoryBytes / 8,
+	}
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
@@ -158,6 +162,7 @@ func (n *Node) sendQueued() {
 	for hasDelivered := true; hasDelivered; {
 		n.OracleClient.Flush(n.Host.Now())
 		n.OracleServer.Flush()
+		n.intentRelay.Flush()
 		n.Peers.Flush()
 		hasDelivered = n.outbox.deliverLocal(n.receiveMessage)
 	}
@@ -200,6 +205,7 @@ func (n *Node) runTicker() error {
 		}
 		n.Peers.Tick()
 		n.OracleClient.Tick(now)
+		n.intentRelay.Tick(now)
 		n.regions.Tick(now)
 		if tickCount%positionSaveTicks == 0 && n.identity.HasUnsavedPositions() {
 			n.WAL.RequestSync()

@@ -22,6 +22,8 @@ const (
 	LargeRegions
 	// IndexKinds means that every server maintains unique indexes, and indexes with nested or array fields.
 	IndexKinds
+	// Relays lets storage nodes merge timestamp requests, and serve copies of the intent log.
+	Relays
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -110,7 +110,7 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 		return
 	case *wire.Message_Timestamps:
 		c.oracle.Receive(from, message.RequestId, body.Timestamps, now)
-		c.checkFollow(now)
+		c.follower.Tick(now)
 		return
 	case *wire.Message_Routes:
 		c.receiveRoutes(from, body.Routes, now)
@@ -118,7 +118,8 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 	case *wire.Message_ClusterInfo:
 		if c.adoptClusterInfo(from, message.RequestId, body.ClusterInfo, now) {
 			c.oracle.SetClusterInfo(c.info)
-			c.checkFollow(now)
+			c.follower.SetClusterInfo(c.info)
+			c.follower.Tick(now)
 			c.dispatcher.wakeOperations()
 		}
 	case *wire.Message_Failure:
@@ -141,7 +142,7 @@ func (c *Client) runTick() {
 	c.discoverCluster(now)
 	c.tickNodes(now)
 	c.oracle.Tick(now)
-	c.checkFollow(now)
+	c.follower.Tick(now)
 	c.continueLateCommits(now)
 	c.observeRoutes(now)
 	c.resendFetches(now, false)

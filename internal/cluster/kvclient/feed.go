@@ -6,11 +6,9 @@ import (
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
 	"github.com/readset/readset/internal/cluster/wire"
 )
-
-// followTimeout is a few of the intervals at which an idle oracle answers. The request then goes to all its voters.
-const followTimeout = 250 * time.Millisecond
 
 // maxUpdateWriteCount ends an update after the part of a transaction that reaches it, so that the other keys do not wait while
 // the observers apply a large transaction.
@@ -34,11 +32,9 @@ type feed struct {
 	position kv.Timestamp
 	stamp    kv.Stamp // of position, from the first frame on
 
-	request     *wire.Message // nil while its answer waits for the observers
-	address     string
-	requestTime time.Duration
-	answers     feedAnswers
-	fetches     fetchTable
+	follower *oracleclient.Follower // not waiting while its answer waits for the observers
+	answers  feedAnswers
+	fetches  fetchTable
 
 	pending          kv.FeedUpdate // what all observers get next
 	answered         []*fetch      // of ranges, which are held until their commits are in an update
@@ -55,7 +51,10 @@ type observer struct {
 }
 
 func newFeed(r *router, stamps *stampSource) *feed {
-	return &feed{endpoint: r.endpoint, router: r, stamps: stamps, wake: r.host.NewSignal(), fetches: fetchTable{byRequestID: map[uint64]*fetch{}}}
+	f := &feed{endpoint: r.endpoint, router: r, stamps: stamps, wake: r.host.NewSignal(), fetches: fetchTable{byRequestID: map[uint64]*fetch{}}}
+	f.follower = oracleclient.NewFollower(stamps.oracle)
+	f.follower.IsAnswerQueued = f.answers.areQueuedAt
+	return f
 }
 
 // Follow implements kv.Store.
@@ -98,9 +97,8 @@ func (f *feed) deliverUpdates() {
 		if haveHoldsChanged {
 			holds, f.haveHoldsChanged = f.listHolds(), false
 		}
-		if f.request == nil {
-			f.request = &wire.Message{RequestId: f.newRequestID(), Body: &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: position}}}
-			f.sendFollow(f.host.Now(), f.stamps.oracle.GetLeaderAddress())
+		if !f.follower.IsWaiting() {
+			f.follower.Request(position, f.host.Now())
 		}
 		f.mutex.Unlock()
 		if haveHoldsChanged {
@@ -185,28 +183,9 @@ func (r *route) getRegionID() uint64 {
 	return r.Region.Id
 }
 
-func (f *feed) sendFollow(now time.Duration, addresses ...string) {
-	f.address, f.requestTime = f.stamps.oracle.GetLeaderAddress(), now
-	for _, address := range addresses {
-		f.queueMessage(address, f.request)
-	}
-}
-
-// checkFollow repeats the request if the oracle has changed, or has not answered.
-func (f *feed) checkFollow(now time.Duration) {
-	switch {
-	case f.request == nil:
-	case f.address != f.stamps.oracle.GetLeaderAddress():
-		f.sendFollow(now, f.stamps.oracle.GetLeaderAddress())
-	case now >= f.requestTime+followTimeout:
-		isQueued := func(address string) bool { return address == f.address && f.answers.areQueuedAt(f.requestTime, now) }
-		f.sendFollow(now, slices.DeleteFunc(f.stamps.oracle.GetVoterAddresses(), isQueued)...)
-	}
-}
-
 func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.Duration) {
 	to := frame.GetTo().ToKV()
-	if f.request == nil || requestID != f.request.RequestId || to.Timestamp <= f.position {
+	if !f.follower.Receive(requestID, frame, now) {
 		f.answers.record(0, now)
 		return
 	}
@@ -229,6 +208,6 @@ func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.
 			}
 		}
 	}
-	f.position, f.stamp, f.request = to.Timestamp, to, nil
+	f.position, f.stamp = to.Timestamp, to
 	f.markUpdated()
 }

@@ -3,9 +3,12 @@
 // A request goes to the oracle's leader and to the other voters at once. A timestamp of a term is accepted when a
 // quorum has reported that term, in answer to a request that was sent after the caller asked. No later leader
 // existed then, so the timestamp exceeds every one that was issued before, and it costs one round trip.
+//
+// In a large cluster a request first goes to a relay (relay.go), for one more round trip. Its retries go to the oracle.
 package oracleclient
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -51,31 +54,48 @@ type Client struct {
 	grants        map[grantKey]*pendingGrant
 	// confirmed holds, among others that have ended, the grants whose batch is confirmed.
 	confirmed []*pendingGrant
+
+	relay        relayChoice
+	windowSize   int // the number of batches that may be in flight
+	relayAnswers []relayAnswer
 }
 
 // batch is one request. A caller never joins one that was already sent.
 type batch struct {
-	stampCallbacks []func(kv.Stamp)
-	grants         []*pendingGrant
-	requestID      uint64
-	sendTime       time.Duration
-	answer         *wire.Timestamps   // the leader's
-	reports        []*wire.Timestamps // of all replicas
+	stampCallbacks      []func(kv.Stamp)
+	grants              []*pendingGrant
+	forwarded           []forwardedRequest
+	forwardedStampCount int
+	relayAddress        string // empty once the request has gone to the oracle itself
+	requestID           uint64
+	sendTime            time.Duration
+	answer              *wire.Timestamps   // the leader's
+	reports             []*wire.Timestamps // of all replicas
 }
+
+func (b *batch) getStampCount() int { return len(b.stampCallbacks) + b.forwardedStampCount }
 
 type grantKey struct {
 	id       kv.TransactionID
 	regionID uint64
 }
 
+func newGrantKey(request *wire.GrantRequest) grantKey {
+	return grantKey{request.Id.ToKV(), request.RegionId}
+}
+
 type pendingGrant struct {
-	request  *wire.GrantRequest
-	callback func(kv.Stamp) // nil once it has ended
-	grant    *wire.Grant
+	request          *wire.GrantRequest
+	callback         func(kv.Stamp) // nil if the request is from the process at requesterAddress
+	requesterAddress string
+	hasEnded         bool
+	grant            *wire.Grant
 	// grantTerm is that of grant, and confirmedTerm that of the last confirmed batch with the request.
 	grantTerm, confirmedTerm uint64
 	resendTime, resendDelay  time.Duration
 }
+
+func (p *pendingGrant) isForwarded() bool { return p.callback == nil }
 
 // New returns a Client that sends nothing before SetClusterInfo.
 func New(config Config) *Client {
@@ -87,6 +107,12 @@ func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isNewTerm := info.SystemTerm > c.info.GetSystemTerm()
+	requesterCount, relays := len(info.Stores), ListRelays(info)
+	if c.config.Address != "" && (c.config.Address == info.SystemLeaderAddress || slices.Contains(relays, c.config.Address)) {
+		requesterCount, relays = cmp.Or(len(relays), requesterCount), nil
+	}
+	c.windowSize = min(max(clusterBatchCount/max(requesterCount, 1), 1), maxInFlightCount)
+	c.relay.setRelays(relays, c.config.NewRequestID)
 	// A leader announces itself once it issues timestamps, which may be after a follower has named it.
 	if c.info = info; isNewTerm && info.SystemTerm >= c.leaderTerm {
 		c.changeLeader(info.SystemLeaderAddress, info.SystemTerm)
@@ -96,6 +122,7 @@ func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
 func (c *Client) changeLeader(address string, term uint64) {
 	c.leaderAddress, c.leaderTerm = address, term
 	for _, sent := range c.inFlight {
+		sent.relayAddress = ""
 		c.sendBatch(sent, false)
 	}
 	c.repeatGrants(func(*pendingGrant) bool { return true })
@@ -131,7 +158,11 @@ func (c *Client) RequestGrant(request *wire.GrantRequest, callback func(kv.Stamp
 	pending := &pendingGrant{request: request, callback: callback}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.grants[grantKey{request.Id.ToKV(), request.RegionId}] = pending
+	c.addGrant(pending)
+}
+
+func (c *Client) addGrant(pending *pendingGrant) {
+	c.grants[newGrantKey(pending.request)] = pending
 	c.next.grants = append(c.next.grants, pending)
 }
 
@@ -140,24 +171,30 @@ func (c *Client) CancelGrant(id kv.TransactionID, regionID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if pending := c.grants[grantKey{id, regionID}]; pending != nil {
-		pending.callback = nil
-		delete(c.grants, grantKey{id, regionID})
+		c.endGrant(pending)
 	}
 }
 
-func hasEnded(pending *pendingGrant) bool { return pending.callback == nil }
+func (c *Client) endGrant(pending *pendingGrant) {
+	pending.hasEnded = true
+	delete(c.grants, newGrantKey(pending.request))
+}
+
+func hasEnded(pending *pendingGrant) bool { return pending.hasEnded }
 
 // Flush sends the next request, unless too many are in flight. Call it after a request and after Receive.
 func (c *Client) Flush(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	windowSize := min(max(clusterBatchCount/max(len(c.info.GetStores()), 1), 1), maxInFlightCount)
-	if c.info == nil || len(c.next.stampCallbacks)+len(c.next.grants) == 0 || len(c.inFlight) >= windowSize {
+	if len(c.next.stampCallbacks)+len(c.next.grants)+len(c.next.forwarded) == 0 || len(c.inFlight) >= c.windowSize {
 		return
 	}
-	count := min(len(c.next.stampCallbacks), MaxBatchCount)
-	sent := &batch{stampCallbacks: c.next.stampCallbacks[:count:count], grants: c.next.grants, requestID: c.config.NewRequestID(), sendTime: now}
-	c.next, c.inFlight = batch{stampCallbacks: c.next.stampCallbacks[count:]}, append(c.inFlight, sent)
+	count, sent := min(len(c.next.stampCallbacks), MaxBatchCount-c.next.forwardedStampCount), new(c.next)
+	c.next, c.inFlight = batch{stampCallbacks: sent.stampCallbacks[count:]}, append(c.inFlight, sent)
+	sent.stampCallbacks, sent.requestID, sent.sendTime = sent.stampCallbacks[:count:count], c.config.NewRequestID(), now
+	if len(sent.forwarded) == 0 { // two nodes may each take the other for a relay
+		sent.relayAddress = c.relay.address
+	}
 	c.sendBatch(sent, false)
 }
 
@@ -167,11 +204,17 @@ func (c *Client) Tick(now time.Duration) {
 	defer c.mutex.Unlock()
 	for _, sent := range c.inFlight {
 		if now-sent.sendTime >= resendInterval {
-			sent.sendTime = now
+			c.relay.avoid(sent.relayAddress, sent.requestID)
+			sent.sendTime, sent.relayAddress = now, ""
 			c.sendBatch(sent, true)
 		}
 	}
 	c.next.grants = slices.DeleteFunc(c.next.grants, hasEnded)
+	for _, pending := range c.confirmed {
+		if pending.isForwarded() && !pending.hasEnded && now >= pending.resendTime {
+			c.endGrant(pending)
+		}
+	}
 	c.repeatGrants(func(pending *pendingGrant) bool { return now >= pending.resendTime })
 }
 
@@ -186,13 +229,17 @@ func (c *Client) repeatGrants(isDue func(*pendingGrant) bool) {
 }
 
 func (c *Client) sendBatch(sent *batch, isRepeated bool) {
-	request := &wire.TimestampsRequest{Count: uint32(len(sent.stampCallbacks))}
+	request := &wire.TimestampsRequest{Count: uint32(sent.getStampCount()), IsRelayed: sent.relayAddress != ""}
 	sent.grants = slices.DeleteFunc(sent.grants, hasEnded)
 	for _, pending := range sent.grants {
 		request.Grants = append(request.Grants, pending.request)
 	}
 	newMessage := func(request *wire.TimestampsRequest) *wire.Message {
 		return &wire.Message{RequestId: sent.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_TimestampsRequest{TimestampsRequest: request}}
+	}
+	if request.IsRelayed {
+		c.config.Send(sent.relayAddress, newMessage(request))
+		return
 	}
 	c.config.Send(c.leaderAddress, newMessage(request))
 	var buffer [8]string
@@ -234,7 +281,12 @@ func (c *Client) Receive(from string, requestID uint64, answer *wire.Timestamps,
 		c.changeLeader(answer.LeaderAddress, answer.Term)
 	}
 	for _, grant := range answer.Grants {
-		if pending := c.grants[grantKey{grant.Id.ToKV(), grant.RegionId}]; pending != nil && answer.Term >= pending.grantTerm {
+		switch pending := c.grants[grantKey{grant.Id.ToKV(), grant.RegionId}]; {
+		case pending == nil:
+		case answer.IsRelayed: // a transaction locks only once in a region, so the grant is valid whichever request it answers
+			pending.grant = grant
+			completions = c.acceptGrant(pending, completions)
+		case answer.Term >= pending.grantTerm:
 			pending.grant, pending.grantTerm = grant, answer.Term
 			completions = c.completeGrant(pending, completions)
 		}
@@ -245,6 +297,7 @@ func (c *Client) Receive(from string, requestID uint64, answer *wire.Timestamps,
 			completions = c.completeBatch(sent, now, completions)
 		}
 	}
+	c.sendRelayAnswers()
 	c.mutex.Unlock()
 	for _, done := range completions {
 		done.callback(done.stamp)
@@ -259,8 +312,12 @@ type completion struct {
 // addAnswer reports whether the batch is confirmed. An answer to any copy of the request will do, since every copy
 // was sent after its callers asked.
 func (b *batch) addAnswer(answer *wire.Timestamps, isFromLeader bool) bool {
+	if answer.IsRelayed {
+		b.answer = answer
+		return true
+	}
 	// A leader that was asked as a witness issues nothing.
-	if isFromLeader && answer.Term >= b.answer.GetTerm() && (answer.FirstTimestamp != 0 || len(b.stampCallbacks) == 0) {
+	if isFromLeader && answer.Term >= b.answer.GetTerm() && (answer.FirstTimestamp != 0 || b.getStampCount() == 0) {
 		b.answer = answer
 	}
 	b.reports = append(slices.DeleteFunc(b.reports, func(old *wire.Timestamps) bool { return old.ReplicaId == answer.ReplicaId }), answer)
@@ -278,10 +335,14 @@ func (c *Client) completeBatch(sent *batch, now time.Duration, completions []com
 		stamp := kv.Stamp{Timestamp: sent.answer.FirstTimestamp + kv.Timestamp(index), CatalogVersion: sent.answer.Newest.GetCatalogVersion()}
 		completions = append(completions, completion{callback, stamp})
 	}
+	c.answerForwarded(sent)
 	for _, pending := range sent.grants {
 		pending.confirmedTerm = sent.answer.Term
 		if completions = c.completeGrant(pending, completions); !hasEnded(pending) {
 			pending.resendDelay = min(max(2*pending.resendDelay, resendInterval), maxGrantResendInterval)
+			if pending.isForwarded() {
+				pending.resendDelay = forwardedGrantRetention // after which Tick ends it
+			}
 			pending.resendTime, c.confirmed = now+pending.resendDelay, append(c.confirmed, pending)
 		}
 	}
@@ -292,8 +353,14 @@ func (c *Client) completeGrant(pending *pendingGrant, completions []completion) 
 	if hasEnded(pending) || pending.grant == nil || pending.grantTerm != pending.confirmedTerm {
 		return completions
 	}
-	done := completion{pending.callback, kv.Stamp{Timestamp: pending.grant.Timestamp, CatalogVersion: pending.grant.CatalogVersion}}
-	pending.callback = nil
-	delete(c.grants, grantKey{pending.request.Id.ToKV(), pending.request.RegionId})
-	return append(completions, done)
+	return c.acceptGrant(pending, completions)
+}
+
+func (c *Client) acceptGrant(pending *pendingGrant, completions []completion) []completion {
+	c.endGrant(pending)
+	if pending.isForwarded() {
+		c.forwardGrant(pending)
+		return completions
+	}
+	return append(completions, completion{pending.callback, kv.Stamp{Timestamp: pending.grant.Timestamp, CatalogVersion: pending.grant.CatalogVersion}})
 }

@@ -244,6 +244,7 @@ type ClusterInfo struct {
 	// The cluster version, and the version below which stores refuse a process. See package clusterversion.
 	ActiveVersion   uint32 `protobuf:"varint,16,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	RequiredVersion uint32 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	RelayCount      uint32 `protobuf:"varint,18,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"` // of the stores that stand between the oracle and other processes; see oracleclient.ListRelays
 	// Only from a store that belongs to no cluster:
 	FounderAddress    string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
 	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
@@ -364,6 +365,13 @@ func (x *ClusterInfo) GetActiveVersion() uint32 {
 func (x *ClusterInfo) GetRequiredVersion() uint32 {
 	if x != nil {
 		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetRelayCount() uint32 {
+	if x != nil {
+		return x.RelayCount
 	}
 	return 0
 }
@@ -1688,7 +1696,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xd5\x05\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xf6\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1704,7 +1712,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x19max_legacy_request_millis\x18\n" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\x12%\n" +
 	"\x0eactive_version\x18\x10 \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12'\n" +
+	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12\x1f\n" +
+	"\vrelay_count\x18\x12 \x01(\rR\n" +
+	"relayCount\x12'\n" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
 	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +

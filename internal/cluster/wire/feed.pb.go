@@ -24,8 +24,10 @@ const (
 // FollowIntents asks the oracle for the intents above `from`. The oracle answers as soon as it has issued a
 // later timestamp, which is within 100 ms. Answer: IntentFrame, or Timestamps from a follower.
 type FollowIntents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The recipient answers from its copy of the log. If that starts above `from`, the frame is empty, and the oracle has to be asked.
+	IsRelayed     bool `protobuf:"varint,2,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *FollowIntents) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *FollowIntents) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 // IntentFrame has every intent in (from, to]. An intent says that some keys may change at exactly its
@@ -527,9 +536,11 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\foracle.proto\"#\n" +
+	"data.proto\x1a\foracle.proto\"B\n" +
 	"\rFollowIntents\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\"a\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x02 \x01(\bR\tisRelayed\"a\n" +
 	"\vIntentFrame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12$\n" +
 	"\x02to\x18\x02 \x01(\v2\x14.readset.FencedStampR\x02to\x12\x18\n" +

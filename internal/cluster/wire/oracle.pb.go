@@ -28,6 +28,7 @@ type TimestampsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"` // of consecutive timestamps that belong to no transaction
 	Grants        []*GrantRequest        `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	IsRelayed     bool                   `protobuf:"varint,3,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"` // the recipient adds the request to its own next one, and answers once it has accepted the answer to that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +75,13 @@ func (x *TimestampsRequest) GetGrants() []*GrantRequest {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *TimestampsRequest) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 // GrantRequest says that a participant has its locks. The oracle issues the transaction's timestamp once
@@ -173,7 +181,8 @@ type Timestamps struct {
 	VoterReplicaIds []uint64     `protobuf:"varint,4,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
 	FirstTimestamp  uint64       `protobuf:"varint,5,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"` // of TimestampsRequest.count
 	Grants          []*Grant     `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
-	Newest          *FencedStamp `protobuf:"bytes,7,opt,name=newest,proto3" json:"newest,omitempty"` // its catalog version is that of first_timestamp
+	Newest          *FencedStamp `protobuf:"bytes,7,opt,name=newest,proto3" json:"newest,omitempty"`                         // its catalog version is that of first_timestamp
+	IsRelayed       bool         `protobuf:"varint,8,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"` // a relay has accepted the timestamps, and sets only first_timestamp, grants and newest
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -255,6 +264,13 @@ func (x *Timestamps) GetNewest() *FencedStamp {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *Timestamps) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 type Grant struct {
@@ -391,17 +407,19 @@ var File_oracle_proto protoreflect.FileDescriptor
 const file_oracle_proto_rawDesc = "" +
 	"\n" +
 	"\foracle.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\x11transaction.proto\"X\n" +
+	"data.proto\x1a\x11transaction.proto\"w\n" +
 	"\x11TimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12-\n" +
-	"\x06grants\x18\x02 \x03(\v2\x15.readset.GrantRequestR\x06grants\"\xf2\x01\n" +
+	"\x06grants\x18\x02 \x03(\v2\x15.readset.GrantRequestR\x06grants\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x03 \x01(\bR\tisRelayed\"\xf2\x01\n" +
 	"\fGrantRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12+\n" +
 	"\x11participant_count\x18\x03 \x01(\rR\x10participantCount\x12'\n" +
 	"\x0ftimestamp_count\x18\x04 \x01(\rR\x0etimestampCount\x12#\n" +
 	"\rwritten_spans\x18\x05 \x01(\fR\fwrittenSpans\x12\"\n" +
-	"\ris_new_leader\x18\x06 \x01(\bR\visNewLeader\"\x91\x02\n" +
+	"\ris_new_leader\x18\x06 \x01(\bR\visNewLeader\"\xb0\x02\n" +
 	"\n" +
 	"Timestamps\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
@@ -411,7 +429,9 @@ const file_oracle_proto_rawDesc = "" +
 	"\x11voter_replica_ids\x18\x04 \x03(\x04R\x0fvoterReplicaIds\x12'\n" +
 	"\x0ffirst_timestamp\x18\x05 \x01(\x04R\x0efirstTimestamp\x12&\n" +
 	"\x06grants\x18\x06 \x03(\v2\x0e.readset.GrantR\x06grants\x12,\n" +
-	"\x06newest\x18\a \x01(\v2\x14.readset.FencedStampR\x06newest\"\x93\x01\n" +
+	"\x06newest\x18\a \x01(\v2\x14.readset.FencedStampR\x06newest\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\b \x01(\bR\tisRelayed\"\x93\x01\n" +
 	"\x05Grant\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1c\n" +

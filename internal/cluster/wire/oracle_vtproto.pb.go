@@ -25,6 +25,7 @@ func (m *TimestampsRequest) CloneVT() *TimestampsRequest {
 	}
 	r := new(TimestampsRequest)
 	r.Count = m.Count
+	r.IsRelayed = m.IsRelayed
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRequest, len(rhs))
 		for k, v := range rhs {
@@ -79,6 +80,7 @@ func (m *Timestamps) CloneVT() *Timestamps {
 	r.LeaderAddress = m.LeaderAddress
 	r.FirstTimestamp = m.FirstTimestamp
 	r.Newest = m.Newest.CloneVT()
+	r.IsRelayed = m.IsRelayed
 	if rhs := m.VoterReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -170,6 +172,16 @@ func (m *TimestampsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRelayed {
+		i--
+		if m.IsRelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Grants) > 0 {
 		for iNdEx := len(m.Grants) - 1; iNdEx >= 0; iNdEx-- {
@@ -295,6 +307,16 @@ func (m *Timestamps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRelayed {
+		i--
+		if m.IsRelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Newest != nil {
 		size, err := m.Newest.MarshalToSizedBufferVT(dAtA[:i])
@@ -484,6 +506,9 @@ func (m *TimestampsRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsRelayed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -553,6 +578,9 @@ func (m *Timestamps) SizeVT() (n int) {
 	if m.Newest != nil {
 		l = m.Newest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRelayed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -682,6 +710,26 @@ func (m *TimestampsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1166,6 +1214,26 @@ func (m *Timestamps) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,6 +101,9 @@ type Tuning struct {
 	VersionRetention time.Duration
 	// RequestRetention is how long after the time in its id a request can be retried.
 	RequestRetention time.Duration
+	// OracleRelayCount is the number of relays while the node leads the system region. The default depends on the size of
+	// the cluster, and a negative number means none.
+	OracleRelayCount int
 	Placement        placement.Options
 }
 

@@ -3155,6 +3155,7 @@ type ClusterInfo struct {
 	MaxLegacyRequestMillis uint64                 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
 	ActiveVersion          uint32                 `protobuf:"varint,16,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	RequiredVersion        uint32                 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	RelayCount             uint32                 `protobuf:"varint,18,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -3269,6 +3270,13 @@ func (x *ClusterInfo) GetActiveVersion() uint32 {
 func (x *ClusterInfo) GetRequiredVersion() uint32 {
 	if x != nil {
 		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetRelayCount() uint32 {
+	if x != nil {
+		return x.RelayCount
 	}
 	return 0
 }
@@ -3845,7 +3853,7 @@ const file_format_proto_rawDesc = "" +
 	"\x14snapshot_protections\x18\n" +
 	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
 	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\"\xbd\x04\n" +
+	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\"\xde\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -3861,7 +3869,9 @@ const file_format_proto_rawDesc = "" +
 	"\x19max_legacy_request_millis\x18\n" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\x12%\n" +
 	"\x0eactive_version\x18\x10 \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\"r\n" +
+	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12\x1f\n" +
+	"\vrelay_count\x18\x12 \x01(\rR\n" +
+	"relayCount\"r\n" +
 	"\x19LegacyPreparedTransaction\x127\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1d.readset.format.LegacyPrepareR\aprepare\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xfb\x02\n" +

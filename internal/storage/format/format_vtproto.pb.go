@@ -1177,6 +1177,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
+	r.RelayCount = m.RelayCount
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -4238,6 +4239,13 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RequiredVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
 		i--
@@ -5902,6 +5910,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.RequiredVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
+	if m.RelayCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13317,6 +13328,25 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayCount", wireType)
+			}
+			m.RelayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -76,8 +76,10 @@ func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest,
 		return
 	}
 	waiting := i.grants.getWaiting(id)
-	if !slices.ContainsFunc(waiting.participants, func(other addressedRequest) bool { return other.RegionId == request.RegionId }) {
+	if index := slices.IndexFunc(waiting.participants, func(other addressedRequest) bool { return other.RegionId == request.RegionId }); index < 0 {
 		waiting.participants = append(waiting.participants, participant)
+	} else {
+		waiting.participants[index].address = address // the relay of the earlier request may have failed
 	}
 	if len(waiting.participants) < int(request.ParticipantCount) {
 		return

@@ -4,6 +4,7 @@ package system
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/readset/readset/internal/base/host"
@@ -19,6 +20,10 @@ import (
 // UpdateInterval makes Leader.Update due with every tick of the store.
 const UpdateInterval = peer.TickInterval / 2
 
+// minRelayedStoreCount is the size from which a cluster has relays by default. They save the oracle most of its packets, but add a
+// round trip to each timestamp, which a smaller cluster need not pay (journal/oracle-relays.md).
+const minRelayedStoreCount = 100
+
 // Leader is the leader of the system region during one term. It runs the oracle, and describes the cluster. It is not
 // safe for concurrent use.
 type Leader struct {
@@ -29,6 +34,7 @@ type Leader struct {
 	Address        string
 	Propose        func(change *format.SystemChange, onApplied func(*wire.Failure))
 	MaxIntentBytes int // see oracle.Settings
+	RelayCount     int // see actor.Tuning.OracleRelayCount
 	// Announce gets each new description of the cluster.
 	Announce func(*wire.ClusterInfo)
 
@@ -60,8 +66,21 @@ func (l *Leader) Update(voters []*peer.Peer) {
 	// Requesters turn to a leader when they hear of it, so it first needs room below its ceiling.
 	if version := l.State.GetClusterInfoVersion(); version != l.announcedVersion && (l.hasRaisedCeiling || !system.IsFormed) {
 		l.announcedVersion = version
-		l.Announce(l.State.NewClusterInfo(l.Term, l.Address))
+		info := l.State.NewClusterInfo(l.Term, l.Address)
+		info.RelayCount = uint32(chooseRelayCount(info, l.RelayCount))
+		l.Announce(info)
 	}
+}
+
+// chooseRelayCount applies actor.Tuning.OracleRelayCount. By default the oracle and each relay have equally many requesters.
+func chooseRelayCount(info *wire.ClusterInfo, configuredCount int) int {
+	switch storeCount := info.CountActiveStores(); {
+	case info.GetClusterVersion() < clusterversion.Relays:
+		return 0
+	case configuredCount == 0 && storeCount >= minRelayedStoreCount:
+		return int(math.Sqrt(float64(storeCount)))
+	}
+	return max(configuredCount, 0)
 }
 
 // getQuorumClock returns the latest time of day that a quorum of the voters has reached, so that a

@@ -41,7 +41,12 @@ func listScenarios() []scenario {
 			w.runServerFault(f, choose(w, w.servers...), singleFaultDuration)
 		}})
 	}
-	return append(scenarios, scriptedScenarios...)
+	useRelays := func(w *world) { w.config.tuning.OracleRelayCount = choose(w, 1, 2, 2) }
+	return slices.Concat(scenarios, scriptedScenarios, []scenario{
+		{name: "relays-under-minority", configure: useRelays, run: (*world).runMinorityFaults},
+		{name: "relays-under-overlapping", configure: useRelays, run: (*world).runOverlappingFaults},
+		{name: "relays-under-changes", configure: useRelays, run: (*world).runFaultsDuringChanges},
+	})
 }
 
 // ListScenarios returns the names that Options.Scenario accepts.

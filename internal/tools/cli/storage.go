@@ -58,6 +58,7 @@ func newStorageCommand() *cobra.Command {
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&s.node.Tuning.RequestRetention, "request-retention", 0, "how long after its creation a request can be retried (default 24h)")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
+	flags.IntVar(&s.node.Tuning.OracleRelayCount, "oracle-relays", 0, "storage nodes that relay requests to the timestamp oracle, or -1 for none (default: the square root of the number of nodes, from 100 nodes on)")
 	flags.Uint32Var((*uint32)(&s.node.MaxClusterVersion), "max-cluster-version", uint32(clusterversion.Latest), "keeps the cluster version from rising above this, so that an upgrade can still be rolled back")
 	flags.StringVar(&s.httpAddress, "http-listen", "", "host:port for /metrics, /healthz and /debug/pprof; beyond loopback it is HTTPS and needs --certs-dir")
 	flags.StringVar(&s.adminTokenFile, "admin-token-file", "", "file with the admin token, which /debug/pprof needs (default: READSET_ADMIN_TOKEN)")
