@@ -62,6 +62,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
 		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
-		newMatchCommand(), newShapesCommand(), newWorkerCommand())
+		newMatchCommand(), newOracleCommand(), newShapesCommand(), newWorkerCommand())
 	return root
 }
