@@ -56,7 +56,8 @@ type Client struct {
 	confirmed []*pendingGrant
 
 	relay        relayChoice
-	windowSize   int // the number of batches that may be in flight
+	relayTimeout time.Duration // see assessRelay
+	windowSize   int           // the number of batches that may be in flight
 	relayAnswers []relayAnswer
 }
 
@@ -67,6 +68,8 @@ type batch struct {
 	forwarded           []forwardedRequest
 	forwardedStampCount int
 	relayAddress        string // empty once the request has gone to the oracle itself
+	silentRelayAddress  string // of the relay that had not answered at retryTime
+	retryTime           time.Duration
 	requestID           uint64
 	sendTime            time.Duration
 	answer              *wire.Timestamps   // the leader's
@@ -99,7 +102,7 @@ func (p *pendingGrant) isForwarded() bool { return p.callback == nil }
 
 // New returns a Client that sends nothing before SetClusterInfo.
 func New(config Config) *Client {
-	return &Client{config: config, grants: map[grantKey]*pendingGrant{}}
+	return &Client{config: config, relayTimeout: resendInterval, grants: map[grantKey]*pendingGrant{}}
 }
 
 // SetClusterInfo tells the client where the system region is.
@@ -203,11 +206,14 @@ func (c *Client) Tick(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, sent := range c.inFlight {
-		if now-sent.sendTime >= resendInterval {
-			c.relay.avoid(sent.relayAddress, sent.requestID)
-			sent.sendTime, sent.relayAddress = now, ""
-			c.sendBatch(sent, true)
+		switch waitTime := now - sent.sendTime; {
+		case sent.relayAddress != "" && waitTime >= c.relayTimeout:
+			sent.silentRelayAddress, sent.retryTime, sent.relayAddress = sent.relayAddress, now, ""
+		case sent.relayAddress != "" || waitTime < resendInterval:
+			continue
 		}
+		sent.sendTime = now
+		c.sendBatch(sent, true)
 	}
 	c.next.grants = slices.DeleteFunc(c.next.grants, hasEnded)
 	for _, pending := range c.confirmed {
@@ -335,6 +341,7 @@ func (c *Client) completeBatch(sent *batch, now time.Duration, completions []com
 		stamp := kv.Stamp{Timestamp: sent.answer.FirstTimestamp + kv.Timestamp(index), CatalogVersion: sent.answer.Newest.GetCatalogVersion()}
 		completions = append(completions, completion{callback, stamp})
 	}
+	c.assessRelay(sent, now)
 	c.answerForwarded(sent)
 	for _, pending := range sent.grants {
 		pending.confirmedTerm = sent.answer.Term

@@ -2,8 +2,15 @@ package oracleclient
 
 import (
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// A working relay answers within relayDelayFactor round trips to the oracle: its own, and the wait for its previous batch.
+	relayDelayFactor = 4
+	maxRelayTimeout  = relayDelayFactor * resendInterval
 )
 
 // ListRelays returns the addresses of the storage nodes that merge timestamp requests: the first info.RelayCount active
@@ -51,4 +58,18 @@ func (r *relayChoice) avoid(failedAddress string, random uint64) {
 	if count := uint64(len(r.addresses)); failedAddress == r.address && count > 1 {
 		r.address = r.addresses[(uint64(slices.Index(r.addresses, r.address))+1+random%(count-1))%count]
 	}
+}
+
+// assessRelay follows the completion of a batch. The duration of a retry at the oracle tells a failed relay from a slow oracle
+// or network. If the latter made requesters retry and change their relays, that traffic would prolong an overload.
+func (c *Client) assessRelay(sent *batch, now time.Duration) {
+	if sent.silentRelayAddress == "" {
+		c.relayTimeout = max(c.relayTimeout-c.relayTimeout/64, resendInterval)
+		return
+	}
+	expectedTime := min(relayDelayFactor*(now-sent.retryTime), maxRelayTimeout)
+	if !sent.answer.IsRelayed && expectedTime <= c.relayTimeout {
+		c.relay.avoid(sent.silentRelayAddress, sent.requestID)
+	}
+	c.relayTimeout = max(c.relayTimeout, expectedTime)
 }

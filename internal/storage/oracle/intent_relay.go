@@ -9,8 +9,7 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
-// relayTimeout is how long an IntentRelay keeps its copy without a frame from the oracle, or without a request from a
-// follower. Its followers have turned to the oracle by then.
+// relayTimeout is how long an IntentRelay waits for a frame from the oracle, and for a request from a follower.
 const relayTimeout = 3 * idleInterval
 
 // IntentRelay follows the oracle on behalf of several servers, and answers them from a copy of the intent log. It follows
@@ -60,7 +59,12 @@ func (r *IntentRelay) addFollower(f follower) {
 }
 
 func (r *IntentRelay) requestFrame(now time.Duration) {
-	r.requestID, r.oracleAddress, r.requestTime = r.NewRequestID(), r.GetOracleAddress(), now
+	r.requestID = r.NewRequestID()
+	r.sendRequest(now)
+}
+
+func (r *IntentRelay) sendRequest(now time.Duration) {
+	r.oracleAddress, r.requestTime = r.GetOracleAddress(), now
 	request := &wire.FollowIntents{From: r.log.last.Timestamp}
 	r.Send(r.oracleAddress, &wire.Message{RequestId: r.requestID, Body: &wire.Message_FollowIntents{FollowIntents: request}})
 }
@@ -94,16 +98,17 @@ func (r *IntentRelay) ReceiveFrame(requestID uint64, frame *wire.IntentFrame, no
 	r.requestFrame(now)
 }
 
-// Tick follows a change of the oracle, and makes the relay idle after relayTimeout. Call it every few tens of milliseconds.
+// Tick repeats an unanswered request, and makes a relay without followers idle. Call it every few tens of milliseconds.
 func (r *IntentRelay) Tick(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
+	switch isOverdue := now >= r.requestTime+relayTimeout; {
 	case r.log == nil:
-	case now >= min(r.requestTime, r.followerTime)+relayTimeout:
+	// The first follower may have named a position that the oracle will not reach.
+	case now >= r.followerTime+relayTimeout || isOverdue && len(r.log.chunks) == 0:
 		r.log = nil
-	case r.oracleAddress != r.GetOracleAddress():
-		r.requestFrame(now)
+	case isOverdue || r.oracleAddress != r.GetOracleAddress():
+		r.sendRequest(now)
 	}
 }
 
