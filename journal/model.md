@@ -46,6 +46,7 @@ Each run must also reach its goals, such as two prepares of one key at a new lea
 | `fence` | Reads are exact | 12 |
 | `commit` | Atomicity, exact reads, serializability, real-time order; no lock remains when no step is possible | 26 |
 | `feed` | No frame or answer omits a commit | 11 |
+| Relays in `timestamp` and `feed` | The same through a relay, and its fence is sound ([oracle-relays.md](oracle-relays.md)) | 4 and 5 |
 | `cache` | Cached answers are exact; a query is marked for every commit above its label | 16 |
 
 `go test ./internal/testing/model/...` runs the default bounds and all variants in about 15 s on two cores. With `-large -timeout 0 -p 1` it adds

@@ -1,0 +1,35 @@
+# Relays between a large cluster and its oracle
+
+## Problem
+
+Every store sends each batch of timestamp requests to the oracle and two witnesses, and every server gets its own copy of the intent log from the oracle. At 600 stores
+and 120 servers that is 720 packets in each direction for every round trip, and 3 GB/s at 500,000 commits/s. The packets, not the timestamps, limit one process.
+
+## Design
+
+A **timestamp relay** is the ordinary client of a storage node, which adds other processes' requests to its next batch. That batch leaves after their callers asked,
+so the rule for accepting a timestamp holds unchanged, and the requester needs no witnesses. An **intent relay** follows the oracle like a server, and serves
+its copy with the oracle's own log type. Neither stores or repeats anything for its requesters: a retry goes to the oracle itself.
+
+The system leader publishes only the number of relays, so the cluster version and the size threshold are each tested in one place.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who checks the quorum | The relay | The requester, from forwarded reports. It adds bytes, and no safety against faults that only crash or delay |
+| A follower behind the relay's copy | It is referred to the oracle | A gap. The server would query every region because of a relay's restart |
+| After a failure | A random other relay, for good | Returning to a home relay, which costs a retry each time while that is down. Staying with the oracle, which keeps an overloaded oracle overloaded |
+| Witnesses as relays | Last | First. They already answer every relay |
+
+## Checks
+
+The timestamp model has 281,010 states with a relay that restarts and delivers any answer late, and the feed model 45,656. Their nine variants each break a property.
+The simulation passed 240 runs of its random faults with one or two relays; the worst push took 804 ms.
+
+## What failed
+
+The first version retried and changed its relay after a fixed 100 ms. With 600 stores, 24 relays and everything on four cores, it carried 1,542 commits/s where the
+oracle alone carried 266,905. A slow oracle made every requester dial the voters and another relay, again and again, and the cluster never left that state. I had
+expected the retry to be harmless because it is rare. A requester now times its retry: it leaves a relay only if the oracle answered four times faster than the timeout, and
+otherwise raises the timeout. The same run then carried 169,691.
+
+The oracle also kept the first address of a waiting participant, so a grant would have gone to a dead relay once more. It now keeps the last.
