@@ -53,6 +53,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "storage nodes to start (default: by scale)")
 	flags.IntVar(&options.ServerCount, "subscription-servers", 0, "subscription servers to start (default: by scale)")
+	flags.StringVar(&options.RegionLayout, "regions", "", "grown: as if each key range held 512 MiB; split: one for each key range; unsplit (default: grown, and split for chaos)")
 	flags.IntVar(&options.EmptyRegionCount, "empty-regions", 0, "regions without data to add, which show what idle ones cost")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "empty directory for the nodes' data and logs, kept afterwards (default: a temporary one)")
 	flags.StringVar(&options.ServerExecutable, "server-binary", "", "readset-bench executable that runs the nodes (default: this one)")

@@ -25,13 +25,16 @@ const bucketBytes, bucketRowCount, bucketRowBytes = 32 << 10, 400, 1000
 func runWithBuckets(t *testing.T, test func(c *testCluster, rowKeys []string)) {
 	tuning := storage.Tuning{MaxRegionBytes: 1 << 30, MaxBucketBytes: bucketBytes, VersionRetention: 5 * time.Second, CheckpointInterval: time.Second}
 	runCluster(t, 3, tuning, func(c *testCluster) {
+		// A larger neighbor keeps placement from splitting the region.
+		c.splitAt("b")
+		c.writeWithoutRecord(strings.Repeat("v", 2*bucketRowCount*bucketRowBytes), "b")
 		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
 		rowKeys := listKeys("a", bucketRowCount)
 		for _, key := range rowKeys {
 			c.writeWithoutRecord(strings.Repeat("v", bucketRowBytes), key)
 		}
 		c.sleep(time.Minute)
-		require.Equal(t, 1, c.countDataRegions())
+		require.Equal(t, 2, c.countDataRegions())
 		test(c, rowKeys)
 	})
 }
@@ -48,7 +51,7 @@ func TestGrowingRegionDividesItsBuckets(t *testing.T) {
 		c.writeWithoutRecord("", rowKeys[:bucketRowCount/2]...)
 		c.splitAt(rowKeys[bucketRowCount*3/4+1])
 		c.sleep(time.Minute)
-		for _, key := range []string{"a", "z"} {
+		for _, key := range []string{"a", "az"} {
 			require.InEpsilon(t, bucketRowCount*bucketRowBytes/4, c.findRegion(key).ByteCount, 0.15)
 		}
 	})
@@ -56,7 +59,7 @@ func TestGrowingRegionDividesItsBuckets(t *testing.T) {
 
 func TestSweepAndMeasurementReadOnlyWrittenBuckets(t *testing.T) {
 	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
-		byteCount, lastKey := c.findRegion("a").ByteCount, rowKeys[bucketRowCount-1]
+		byteCount, versionCount, lastKey := c.findRegion("a").ByteCount, c.countKeys(2, 'd'), rowKeys[bucketRowCount-1]
 		for _, node := range c.nodes {
 			node.engine.slowSpan = mvcc.GetEngineSpan(kv.Span{Start: []byte("a"), End: []byte(rowKeys[bucketRowCount*3/4])})
 			node.engine.stallEndTime = c.host.Now() + 10*time.Minute
@@ -65,7 +68,7 @@ func TestSweepAndMeasurementReadOnlyWrittenBuckets(t *testing.T) {
 			c.writeWithoutRecord(fmt.Sprintf("%*d", bucketRowBytes, version), lastKey)
 		}
 		c.sleep(time.Minute)
-		require.Equal(t, bucketRowCount, c.countKeys(2, 'd'))
+		require.Equal(t, versionCount, c.countKeys(2, 'd'))
 		require.Equal(t, byteCount, c.findRegion("a").ByteCount)
 	})
 }
@@ -121,5 +124,24 @@ func TestSlowReadOfOneInsertDelaysNoOtherCommitOfItsRegion(t *testing.T) {
 		require.Less(t, c.host.Now()-startTime, 50*time.Millisecond)
 		c.sleep(time.Second)
 		require.ErrorIs(t, insertError, kv.ErrKeyExists)
+	})
+}
+
+func TestRegionCountFollowsStoresAndNotBytes(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{MaxBucketBytes: bucketBytes}, func(c *testCluster) {
+		const writeCount = 2000 // about 100 buckets
+		for index := range writeCount {
+			c.writeWithoutRecord(strings.Repeat("v", bucketRowBytes), fmt.Sprintf("a%04d", index*7919%writeCount))
+			c.sleep(10 * time.Millisecond)
+		}
+		c.restartAllNodes(false)
+		c.sleep(time.Minute)
+		require.InDelta(t, 4, c.countDataRegions(), 2)
+		report := c.findRegion("a1000")
+		require.True(t, report.Region.GetSpan().Contains(report.MiddleKey))
+
+		c.addNode()
+		c.sleep(time.Minute)
+		require.InDelta(t, 24, c.countDataRegions(), 8)
 	})
 }

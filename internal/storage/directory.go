@@ -88,7 +88,8 @@ func (s *directoryService) receive(to wire.Requester, message *wire.Message) {
 			if report.BaseId != 0 { // which shows that the last exchange worked
 				send = s.outbox.sendUnmonitored
 			}
-			send(to.Address, &wire.Message{Body: &wire.Message_ReportAck{ReportAck: &wire.ReportAck{ReportId: report.Id, Newest: newest}}})
+			ack := &wire.ReportAck{ReportId: report.Id, Newest: newest, MaxRegionBytes: s.directory.MaxRegionBytes}
+			send(to.Address, &wire.Message{Body: &wire.Message_ReportAck{ReportAck: ack}})
 		}
 	}, maxControlMailboxLength)
 }

@@ -152,3 +152,17 @@ func TestRegionSplitsDuringOverlappingSlowCommits(t *testing.T) {
 		})
 	})
 }
+
+func TestModerateLoadSplitsOnlyABusyActor(t *testing.T) {
+	for setTime, expectsSplit := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
+		runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 160}, func(c *testCluster) {
+			c.moveRegion(c.findRegion("k").Region.Id, 0, 1, 2)
+			c.nodes[0].engine.setTime = setTime
+			for index := range 800 {
+				c.writeWithoutRecord("v", fmt.Sprintf("k%02d", index%100))
+				c.sleep(25*time.Millisecond - setTime)
+			}
+			require.Equal(t, expectsSplit, c.countDataRegions() > 1, "setTime %v", setTime)
+		})
+	}
+}

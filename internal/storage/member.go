@@ -163,6 +163,7 @@ func (m *member) receive(to wire.Requester, message *wire.Message) {
 		case *wire.Message_ReportAck:
 			m.Clock.ObserveStamp(body.ReportAck.GetNewest())
 			m.reporter.ReceiveAck(body.ReportAck)
+			m.regions.SetPlacementRegionBytes(body.ReportAck.GetMaxRegionBytes())
 		}
 	}, maxControlMailboxLength)
 }

@@ -108,6 +108,9 @@ func (a *actor) processBatch(events []event) (err error) {
 	if a.disk.Flush(); a.isStatusChanged {
 		a.publishStatus()
 	}
+	if a.leader != nil {
+		a.maintenance.busyTime += a.table.Host.Now() - a.now
+	}
 	if a.deadline <= a.now {
 		a.mailbox.Wake()
 	} else if a.deadline != host.Forever {

@@ -68,12 +68,12 @@ type Metrics struct {
 type Tuning struct {
 	// WorkerCount is the number of regions that work at a time.
 	WorkerCount int
-	// MaxRegionBytes is the size above which a region splits.
+	// MaxRegionBytes is the size above which a region splits even if placement does not need that.
 	MaxRegionBytes uint64
 	// MaxBucketBytes is the size above which a bucket, the unit of sweeps and measurements, is divided.
 	MaxBucketBytes uint64
 	// MaxRegionWritesPerSecond is the load above which a region splits, if a key divides the load or
-	// the region has enough cold rows.
+	// the region has enough cold rows. An eighth of it suffices while the actor of the leader is busy.
 	MaxRegionWritesPerSecond float64
 	// MaxSmallReplicaCount is the number of replicas below an eighth of MaxBucketBytes at which the node
 	// stops splitting by load.
@@ -110,11 +110,11 @@ type Tuning struct {
 // WithDefaults replaces the zero values.
 func (t Tuning) WithDefaults() Tuning {
 	t.WorkerCount = cmp.Or(t.WorkerCount, max(2, runtime.GOMAXPROCS(0)))
-	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, 512<<20)
-	t.MaxBucketBytes = min(t.MaxRegionBytes, cmp.Or(t.MaxBucketBytes, 512<<20))
-	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 2500)
+	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, placement.DefaultMaxRegionBytes)
+	t.MaxBucketBytes = min(t.MaxRegionBytes, cmp.Or(t.MaxBucketBytes, placement.DefaultBucketBytes))
+	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 20_000)
 	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
-	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, t.MaxRegionWritesPerSecond/4)
+	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, min(625, t.MaxRegionWritesPerSecond/4))
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 256<<20)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)

@@ -16,6 +16,8 @@ import (
 const (
 	// loadWindow is the period over which a region's write rate is measured.
 	loadWindow = 5 * time.Second
+	// An actor is busy once its handler runs for maxUtilization of the time. Requests then queue, since it uses one core at most.
+	maxUtilization = 0.6
 	// A region is small below Tuning.MaxBucketBytes divided by smallRegionDivisor.
 	smallRegionDivisor = 8
 	// recordKeyCount is the number of keys at which requests are recorded.
@@ -31,8 +33,9 @@ func (a *actor) checkLoad() {
 	if duration < loadWindow {
 		return
 	}
-	a.maintenance.loadWindowTime = a.now
-	dividingKey, hotSpan := a.replica.State.Load.EndWindow(duration, t.Tuning.MaxRegionWritesPerSecond)
+	maxRate := getMaxWriteRate(t.Tuning.MaxRegionWritesPerSecond, a.maintenance.busyTime, duration)
+	a.maintenance.loadWindowTime, a.maintenance.busyTime = a.now, 0
+	dividingKey, hotSpan := a.replica.State.Load.EndWindow(duration, maxRate)
 	switch l := a.leader; {
 	case l == nil || dividingKey == nil && hotSpan == nil || t.countSmallReplicas() >= t.Tuning.MaxSmallReplicaCount:
 	case dividingKey != nil:
@@ -40,6 +43,15 @@ func (a *actor) checkLoad() {
 	default:
 		l.splitColdRows(*hotSpan, t.Clock.GetTimestampBefore(duration))
 	}
+}
+
+// getMaxWriteRate returns the rate above which a region splits, if its actor ran for busyTime of a window. Larger batches make each
+// commit cheaper, so a region stays whole while its actor keeps up. A split does not help an actor that is busy with few commits.
+func getMaxWriteRate(maxWritesPerSecond float64, busyTime, window time.Duration) float64 {
+	if busyTime.Seconds() >= maxUtilization*window.Seconds() {
+		return maxWritesPerSecond / 8
+	}
+	return maxWritesPerSecond
 }
 
 func (a *actor) getSmallRegionBytes() uint64 {

@@ -16,6 +16,8 @@ const (
 	idleMaintenanceInterval = 5 * time.Second
 	// maxRegionHistoryBytes lets the history hold the largest transaction.
 	maxRegionHistoryBytes = 2 * kv.MaxTransactionBytes
+	// With minMiddleKeyBucketCount buckets, one of them starts near the middle of the region.
+	minMiddleKeyBucketCount = 8
 	// minHoldAge is the age from which a lock is reported. Short ones are normal.
 	minHoldAge = 150 * time.Millisecond
 )
@@ -24,6 +26,7 @@ const (
 type maintenance struct {
 	dueTime          time.Duration
 	loadWindowTime   time.Duration // when the current one began
+	busyTime         time.Duration // of the handler, since loadWindowTime
 	historyByteCount int           // as counted in Table.historyByteCount
 	auditUntil       time.Duration // it may have been removed
 	sweep            *sweep        // or nil
@@ -125,6 +128,9 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		report.LeaderStoreId, report.WritesPerSecond = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond)
 		report.IsChanging = r.HasOperation() || l.split != nil || !r.IsRemovalSettled()
 		report.LaggingStoreIds = r.ListLaggingVoters()
+		if len(r.State.Buckets) >= minMiddleKeyBucketCount {
+			report.MiddleKey = r.State.FindMiddleBucketKey()
+		}
 	}
 	if isLeading && l.system == nil {
 		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis, AcceptsParticipantCount: true}

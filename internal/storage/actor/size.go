@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,8 +40,11 @@ func (t *Table) getMaxRegionBytes() uint64 {
 	if !t.hasResumableSnapshots() {
 		return t.Tuning.MaxBucketBytes
 	}
-	return t.Tuning.MaxRegionBytes
+	return max(t.Tuning.MaxBucketBytes, min(t.Tuning.MaxRegionBytes, cmp.Or(t.placementRegionBytes.Load(), t.Tuning.MaxRegionBytes)))
 }
+
+// SetPlacementRegionBytes takes wire.ReportAck.MaxRegionBytes.
+func (t *Table) SetPlacementRegionBytes(byteCount uint64) { t.placementRegionBytes.Store(byteCount) }
 
 // checkSize starts the split or the measurement that is due, and reports whether more will be soon.
 func (l *leader) checkSize() bool {

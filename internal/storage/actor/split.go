@@ -150,7 +150,7 @@ func (a *actor) finishSplit(effects *entryEffects) {
 	a.closeIncomingTransfer() // it would erase the other parts
 	a.cancelResumableTransfers()
 	a.replica.UpdateMembers()
-	m.loadWindowTime, a.isStatusChanged = a.now, true
+	m.loadWindowTime, m.busyTime, a.isStatusChanged = a.now, 0, true
 	a.table.createRegions(a.disk, effects.created, func(part *actor) {
 		if isCampaigning {
 			part.replica.CampaignSoon()

@@ -41,6 +41,7 @@ type Table struct {
 	electionRefill *batch.Mailbox[struct{}]
 	// The store runs one sweep and one measurement at a time.
 	isSweeping, isMeasuring atomic.Bool
+	placementRegionBytes    atomic.Uint64
 	historyByteCount        atomic.Int64
 	isClosed                atomic.Bool
 

@@ -9,7 +9,23 @@ const (
 	fillingDiskShare = 0.10
 	// Only repair may leave a store less than minSpareDiskShare. The gap keeps regions from returning.
 	minSpareDiskShare = 0.15
+	// minReplicasPerStore is the number of large replicas with which the bytes of the stores can be balanced.
+	minReplicasPerStore = 12
+
+	// DefaultBucketBytes is the size above which a bucket is divided. No region splits by size below it.
+	DefaultBucketBytes = 512 << 20
+	// DefaultMaxRegionBytes is what one sender repairs in about an hour, at the default rate.
+	DefaultMaxRegionBytes = 128 << 30
 )
+
+// GetMaxRegionBytes returns the size above which a region must split for the sake of placement, in a cluster with totalBytes of data.
+// If every store has every region, it suffices that the remaining stores can all send at once during a repair.
+func GetMaxRegionBytes(totalBytes uint64, storeCount, replicationFactor int) uint64 {
+	if storeCount <= replicationFactor {
+		return totalBytes / uint64(max(2, storeCount-1))
+	}
+	return totalBytes * uint64(replicationFactor) / uint64(storeCount*minReplicasPerStore)
+}
 
 func (r *region) isLarge() bool { return r.report.ByteCount >= largeRegionBytes }
 

@@ -31,6 +31,9 @@ const (
 // Directory is the system leader's view of the cluster, rebuilt from store reports in each term. Servers ask the
 // stores for routes instead, so no commit or push waits for it. It is not safe for concurrent use.
 type Directory struct {
+	// MaxRegionBytes is the field of wire.ReportAck, as of the last plan.
+	MaxRegionBytes uint64
+
 	Info      *wire.ClusterInfo
 	now       time.Duration
 	send      func(address string, message *wire.Message)
@@ -191,6 +194,7 @@ func (d *Directory) Tick(now time.Duration) {
 			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
 		})
 	}
+	d.MaxRegionBytes = computeMaxRegionBytes(view.Regions, system)
 	for _, operation := range d.planner.Plan(view) {
 		d.changeTime = d.now
 		address := d.Info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
@@ -209,6 +213,21 @@ func (d *Directory) Tick(now time.Duration) {
 
 func (d *Directory) sendSystemRequest(request *wire.SystemRequest) {
 	d.send(d.Info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}})
+}
+
+// computeMaxRegionBytes returns 0 unless the sorted reports cover every key. A partial sum would cause needless splits.
+func computeMaxRegionBytes(reports []*wire.RegionReport, info *wire.ClusterInfo) uint64 {
+	var totalBytes uint64
+	nextKey := kv.KeySpace.Start
+	for _, report := range reports {
+		if report.Region.Id != wire.SystemRegionID && bytes.Equal(report.Region.Start, nextKey) {
+			totalBytes, nextKey = totalBytes+report.ByteCount, report.Region.End
+		}
+	}
+	if !bytes.Equal(nextKey, kv.KeySpace.End) {
+		return 0
+	}
+	return placement.GetMaxRegionBytes(totalBytes, info.CountActiveStores(), int(info.ReplicationFactor))
 }
 
 // findMaxLegacyRequestMillis returns the highest of the sorted reports, or nil unless leaders have reported one for every key.

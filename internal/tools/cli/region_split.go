@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/schema"
@@ -53,9 +54,12 @@ func (f *splitFlags) listKeys(session *adminSession, arguments []string) ([][]by
 	hasTable := f.tableName != "" || len(f.positions) > 0 || session.command.Flags().Changed("index")
 	switch hasRegion, hasKeys := len(arguments) > 0, len(f.hexKeys) > 0; {
 	case hasRegion && !hasKeys && !hasTable:
-		_, region, err := session.getRegion(arguments[0])
+		status, region, err := session.getRegion(arguments[0])
 		if err != nil {
 			return nil, err
+		}
+		if key := kvclient.FindRegion(status, region.Id).MiddleKey; len(key) > 0 { // a scan of so large a region would take long
+			return [][]byte{key}, nil
 		}
 		key, err := session.findMiddleKey(region)
 		return [][]byte{key}, err

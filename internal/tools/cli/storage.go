@@ -52,7 +52,7 @@ func newStorageCommand() *cobra.Command {
 	flags.StringVar(&s.advertised, "advertise", "", "host:port at which other nodes reach this one (default: --listen)")
 	flags.StringVar(&s.node.Zone, "zone", "", "failure domain; the replicas of a region go to different zones")
 	s.memory.register(command, "size of the block cache (default: 256 MiB, or a quarter of a smaller --memory)")
-	flags.Var(&s.regionSize, "max-region-size", "size above which a region splits (default 512 MiB)")
+	flags.Var(&s.regionSize, "max-region-size", "size above which a region splits even if placement does not need that (default 128 GiB)")
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")

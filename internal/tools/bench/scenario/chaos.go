@@ -129,6 +129,7 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	setDefault(&options.ServerCount, max(chaosServerCount, 1+divideUp(options.getDistrictCount()*workload.UserCount, socketsPerServer)))
 	probed := variant{
 		traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork(), inspectsRegions: true,
+		regionLayout: testbed.SplitLayout, // so that some queries read no region that a fault impairs
 	}
 	if slices.ContainsFunc(findFaults(options.Faults), func(f fault) bool { return f.failsZone }) {
 		probed.zoneCount = chaosZoneCount

@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/tools/bench/affinity"
 	"github.com/readset/readset/internal/tools/bench/generator"
 	"github.com/readset/readset/internal/tools/bench/target"
+	"github.com/readset/readset/internal/tools/bench/testbed"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
@@ -47,6 +48,7 @@ type Options struct {
 	HasInexactLabels, LacksRequestRecords bool
 	CheckpointsPerTruck                   int
 	SettleTimeout                         time.Duration
+	RegionLayout                          string // one of testbed.Layouts; empty selects the scenario's default
 	EmptyRegionCount                      int
 	ProfileDirectory                      string
 	Pinning                               affinity.Pinning
@@ -94,6 +96,8 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
 	case o.Queries != "" && !slices.Contains(QueryStyles, o.Queries):
 		return checkChoices("--queries", []string{o.Queries}, QueryStyles)
+	case o.RegionLayout != "" && !slices.Contains(testbed.Layouts, o.RegionLayout):
+		return checkChoices("--regions", []string{o.RegionLayout}, testbed.Layouts)
 	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):
 		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
 	case o.MutationTransport != "" && !slices.Contains(MutationTransports, o.MutationTransport):

@@ -153,7 +153,7 @@ func (s Setup) writeText(output io.Writer) {
 	printLine(output, "scale %g with %s functions and %s queries, seed %d: %d sockets, %d workers, %d subscription servers",
 		s.Scale, s.Functions, s.Queries, s.Seed, s.SocketCount, s.WorkerCount, s.ServerCount)
 	if s.RegionCount > 0 {
-		printLine(output, "%d storage nodes, %d regions", s.StorageNodeCount, s.RegionCount)
+		printLine(output, "%d storage nodes, %d regions (Raft groups)", s.StorageNodeCount, s.RegionCount)
 	}
 	if s.DataToBlockCacheRatio > 0 {
 		printLine(output, "data per node: %.2f times the block cache", s.DataToBlockCacheRatio)

@@ -40,8 +40,9 @@ type run struct {
 type variant struct {
 	traffic                   workload.TrafficOptions
 	herdSize, herdSocketCount int
-	hasOwnAddresses           bool // each node gets its own loopback address
-	inspectsRegions           bool // run.regions stays open if the run starts the cluster
+	hasOwnAddresses           bool   // each node gets its own loopback address
+	inspectsRegions           bool   // run.regions stays open if the run starts the cluster
+	regionLayout              string // the default of Options.RegionLayout, if not testbed.GrownLayout
 	hasNoSubscriptions        bool
 	// abandonsBacklog is for a run that ends in overload on purpose, and so does not wait for its retries.
 	abandonsBacklog bool
@@ -139,7 +140,7 @@ func (r *run) splitRegions(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return r.regions.SplitAndBalance(ctx, r.EmptyRegionCount)
+	return r.regions.SplitAndBalance(ctx, cmp.Or(r.RegionLayout, r.variant.regionLayout, testbed.GrownLayout), r.EmptyRegionCount)
 }
 
 func (r *run) startPool(ctx context.Context) error {

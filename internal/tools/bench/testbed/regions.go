@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/certs"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
@@ -75,12 +77,49 @@ func (r *Regions) SplitAtIndexes(indexes []string) error {
 	return r.client.SplitRegions(slices.Collect(maps.Values(prefixes)), adminTimeout)
 }
 
-// SplitAndBalance starts a region at each partition of the fleet, adds emptyCount regions above all
-// tables, and waits until placement has spread them.
-func (r *Regions) SplitAndBalance(ctx context.Context, emptyCount int) error {
-	var keys [][]byte
+// The layouts say which partitions of the fleet start a region, and so a Raft group.
+const (
+	// GrownLayout has the regions that the cluster would have made if each partition held a full bucket.
+	GrownLayout = "grown"
+	// SplitLayout has one region for each partition.
+	SplitLayout = "split"
+	// UnsplitLayout splits nothing in advance.
+	UnsplitLayout = "unsplit"
+)
+
+// Layouts lists the valid layouts.
+var Layouts = []string{GrownLayout, SplitLayout, UnsplitLayout}
+
+func (r *Regions) listSplitKeys(layout string) (keys [][]byte, _ error) {
+	if layout == UnsplitLayout {
+		return nil, nil
+	}
 	for _, partition := range r.partitions {
 		keys = append(keys, r.keys.encodeRange(partition).Start)
+	}
+	status, err := r.client.GetStatus(adminTimeout)
+	if err != nil || layout == SplitLayout || status.Info.GetClusterVersion() < clusterversion.LargeRegions {
+		return keys, err
+	}
+	maxBytes := placement.GetMaxRegionBytes(uint64(len(keys))*placement.DefaultBucketBytes, status.Info.CountActiveStores(), int(status.Info.ReplicationFactor))
+	slices.SortFunc(keys, bytes.Compare)
+	return bisectBuckets(keys, int(min(maxBytes, placement.DefaultMaxRegionBytes)/placement.DefaultBucketBytes)), nil
+}
+
+// bisectBuckets returns those of the sorted startKeys at which a region of these buckets splits, until no part has maxCount.
+func bisectBuckets(startKeys [][]byte, maxCount int) [][]byte {
+	if len(startKeys) < max(2, maxCount) {
+		return nil
+	}
+	middle := len(startKeys) / 2
+	return slices.Concat(bisectBuckets(startKeys[:middle], maxCount), startKeys[middle:middle+1], bisectBuckets(startKeys[middle:], maxCount))
+}
+
+// SplitAndBalance creates the regions of layout, adds emptyCount regions above all tables, and waits until placement has spread them.
+func (r *Regions) SplitAndBalance(ctx context.Context, layout string, emptyCount int) error {
+	keys, err := r.listSplitKeys(layout)
+	if err != nil {
+		return err
 	}
 	// Spreading a few regions before splitting them further saves most of the moves.
 	const coarseStride = 16
@@ -102,7 +141,7 @@ func (r *Regions) SplitAndBalance(ctx context.Context, emptyCount int) error {
 	return nil
 }
 
-// WaitUntilBalanced waits until the regions are fully replicated, every store but the oracle's leads at least half its
+// WaitUntilBalanced waits until the regions are fully replicated, every store but the oracle's leads about half its
 // share, and placement has stopped moving replicas.
 func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 	var lastGenerations uint64
@@ -118,7 +157,7 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 			lastGenerations, lastChange = generations, time.Now()
 		}
 		for _, address := range status.LiveAddresses {
-			if address != status.System.Leader && 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
+			if address != status.System.Leader && 2*(leaderCounts[address]+1)*len(status.LiveAddresses) < len(status.Regions) {
 				return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(status.Regions))
 			}
 		}
