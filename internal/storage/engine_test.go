@@ -85,6 +85,8 @@ func (i *testIterator) First() bool            { return i.chargeMove(i.Iterator.
 func (i *testIterator) Next() bool             { return i.chargeMove(i.Iterator.Next()) }
 func (i *testIterator) SeekGE(key []byte) bool { return i.chargeMove(i.Iterator.SeekGE(key)) }
 
+func (i *testIterator) SeekPrefixGE(key []byte) bool { return i.SeekGE(key) }
+
 func (i *testIterator) chargeMove(isValid bool) bool {
 	if e := i.engine; isValid && e.slowSpan.Contains(i.Key()) {
 		e.sleep(e.stallEndTime - e.host.Now())

@@ -76,6 +76,9 @@ type Iterator interface {
 	// The iterator keeps its view of the data.
 	SetBounds(lower, upper []byte)
 	SeekGE(key []byte) bool
+	// SeekPrefixGE is SeekGE for bounds that hold only the versions of one user key, and key. It skips tables by their Bloom
+	// filters. Prev must not follow.
+	SeekPrefixGE(key []byte) bool
 	SeekLT(key []byte) bool
 	First() bool
 	Next() bool

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -123,7 +122,7 @@ func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes 
 			},
 		},
 	}
-	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // inherited by the other levels
+	usePrefixFilters(result)
 	result.EnsureDefaults()
 	return result
 }
@@ -243,6 +242,10 @@ func (i *pebbleIterator) First() bool                   { return i.recordPositio
 func (i *pebbleIterator) Next() bool                    { return i.recordPosition(i.iterator.Next()) }
 func (i *pebbleIterator) Prev() bool                    { return i.recordPosition(i.iterator.Prev()) }
 func (i *pebbleIterator) Key() []byte                   { return i.iterator.Key() }
+
+func (i *pebbleIterator) SeekPrefixGE(key []byte) bool {
+	return i.recordPosition(i.iterator.SeekPrefixGE(key))
+}
 
 func (i *pebbleIterator) Value() []byte {
 	value, err := i.iterator.ValueAndErr()

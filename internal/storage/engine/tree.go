@@ -97,6 +97,8 @@ func (i *treeIterator) SeekGE(key []byte) bool {
 	return i.moveTo(i.tree.Ascend, key, false)
 }
 
+func (i *treeIterator) SeekPrefixGE(key []byte) bool { return i.SeekGE(key) }
+
 func (i *treeIterator) SeekLT(key []byte) bool {
 	if !i.isBelowUpper(key) {
 		key = i.upper

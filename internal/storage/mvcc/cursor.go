@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -59,9 +60,20 @@ func (c *cursor) setSpan(span kv.Span) bool {
 
 // seekFirst moves to the newest version of the first key in span.
 func (c *cursor) seekFirst(span kv.Span) {
-	if c.setSpan(span) {
+	switch {
+	case !c.setSpan(span):
+	case span.IsPoint():
+		c.seekPoint(math.MaxUint64)
+	default:
 		c.recordPosition(c.iterator.First())
 	}
+}
+
+// seekPoint makes the key of a span that is a point current, and moves to its newest version at or below timestamp.
+func (c *cursor) seekPoint(timestamp kv.Timestamp) {
+	c.bound = append(c.bound[:0], c.engineSpan.Start...)
+	c.seekKey = appendSuffix(append(c.seekKey[:0], c.bound...), timestamp)
+	c.recordPosition(c.iterator.SeekPrefixGE(c.seekKey))
 }
 
 // recordPosition decodes the position after a positioning call that returned isValid.

@@ -67,8 +67,8 @@ func (s *scan) read(readRange kv.ReadRange) kv.ReadResult {
 
 func (s *scan) readPoint() {
 	c := s.cursor
-	c.bound = append(c.bound[:0], c.engineSpan.Start...)
-	if c.seekVersion(s.timestamp); c.isOnKey {
+	c.seekPoint(s.timestamp)
+	if c.isOnKey {
 		s.addPair(c.iterator.Value())
 	}
 }
