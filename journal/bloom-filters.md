@@ -14,7 +14,7 @@ Pebble's filters held whole engine keys, which end with a timestamp. A point rea
 | **`SeekPrefixGE`** | 227, 247, 244 | 181, 254, 158 |
 | The same with the filters of the last level | 216, 230, 236 | 152, 153, 146 |
 
-The last level's filters stay unused. At 200 GB a node they would take about 1 GB, four times the default cache, and a miss reads the filter of a whole table.
+A later pair with the final key writer gave 773 and 480 µs before, and 287 and 195 after. The last level's filters stay unused. At 200 GB a node they would take about 1 GB, four times the default cache, and a miss reads the filter of a whole table.
 
 The usual way to get prefixes is a new comparer, which no existing store can adopt. Changing only `Split` is wrong twice: old filters would deny keys that exist, and the columnar blocks of old tables would be searched
 by the wrong prefix. So the blocks keep their encoding, and the filter gets a new name. Each release ignores the other's filters, so this needs no cluster version, and a rollback still works.

@@ -42,6 +42,30 @@ then repeats 2 s instead of 16 s.
 
 The span of an intent is cut at buckets, so a large transaction holds and resets no more keys than before.
 
+## When a region splits
+
+The system leader tells every store the size that placement needs, from the whole cluster's bytes. A store's own bytes would be simpler, but a new store would then split the first large region that it leads.
+A region splits by load at 2,500 commits a second only if its actor is 60% busy, and otherwise at 20,000.
+
+`dispatch --scale 0.1` with all servers on 8 otherwise idle cores, three alternating runs, without request homes:
+
+| Raft groups | Storage cores for 5,000 commits a second | Claim p50, ms | Claim p99, ms | One participant |
+|---|---|---|---|---|
+| 807 | 2.37, 2.56, 2.67 | 68, 55, 39 | 251, 166, 100 | 0.1% |
+| 4 | 2.22, 2.14, 2.09 | 32, 26, 32 | 97, 92, 103 | 42% |
+
+That is 0.84 of the CPU, and not the 0.53 of a saturated storage tier: shorter queues make smaller batches.
+
+Repair of an erased node with 4 GB, beside 200 commits a second, with the recipient and then a sender killed for 3 s. One run each, before senders were spread:
+
+| | Regions | Time | Sent |
+|---|---|---|---|
+| Whole snapshots | 13 of about 300 MB | 118 s | 4,360 MiB |
+| Resumable | 7, of up to 1,534 MB | 112 s | 4,125 MiB |
+
+**Cost.** Data that grows at one end leaves the regions behind it at their size, so their number grows with the logarithm of the data: 7 above, where even growth gives 3 or 4. Going from three nodes to four splits the data
+into 16 or more regions. Only [merges](merges.md) undo either, or help an existing cluster.
+
 ## Reads outside the actor
 
 Each commit looked up its request record, and each insert its key, on the actor. Without the page cache that raised the p99 4.5 times, and a large region has more commits to delay. The lookup now runs
