@@ -1249,11 +1249,12 @@ func (x *FrontierHold) GetTransactionId() *TransactionID {
 }
 
 type ReportAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReportId      uint64                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
-	Newest        *FencedStamp           `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"` // for a store that requests no timestamps
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ReportId       uint64                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	Newest         *FencedStamp           `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                                          // for a store that requests no timestamps
+	MaxRegionBytes uint64                 `protobuf:"varint,3,opt,name=max_region_bytes,json=maxRegionBytes,proto3" json:"max_region_bytes,omitempty"` // above which placement needs a region to split; 0 until every region has reported
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportAck) Reset() {
@@ -1298,6 +1299,13 @@ func (x *ReportAck) GetNewest() *FencedStamp {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *ReportAck) GetMaxRegionBytes() uint64 {
+	if x != nil {
+		return x.MaxRegionBytes
+	}
+	return 0
 }
 
 type ReplicaName struct {
@@ -1409,6 +1417,7 @@ type RegionReport struct {
 	LaggingStoreIds        []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`                      // of the voters that the leader finds down or behind
 	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // that of the leader's Route
 	IsLeaderPin            bool                   `protobuf:"varint,10,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                                         // with is_pinned: the voters may still be spread over zones
+	MiddleKey              []byte                 `protobuf:"bytes,11,opt,name=middle_key,json=middleKey,proto3" json:"middle_key,omitempty"`                                                  // of a region with several buckets: the start of the bucket that divides its bytes most evenly
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1511,6 +1520,13 @@ func (x *RegionReport) GetIsLeaderPin() bool {
 		return x.IsLeaderPin
 	}
 	return false
+}
+
+func (x *RegionReport) GetMiddleKey() []byte {
+	if x != nil {
+		return x.MiddleKey
+	}
+	return nil
 }
 
 // StatusRequest asks the leader of the system region. Answer: Status.
@@ -1803,16 +1819,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04LOCK\x10\x01\x12\t\n" +
 	"\x05SPLIT\x10\x02\x12\r\n" +
-	"\tNO_QUORUM\x10\x03\"V\n" +
+	"\tNO_QUORUM\x10\x03\"\x80\x01\n" +
 	"\tReportAck\x12\x1b\n" +
 	"\treport_id\x18\x01 \x01(\x04R\breportId\x12,\n" +
-	"\x06newest\x18\x02 \x01(\v2\x14.readset.FencedStampR\x06newest\"I\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.readset.FencedStampR\x06newest\x12(\n" +
+	"\x10max_region_bytes\x18\x03 \x01(\x04R\x0emaxRegionBytes\"I\n" +
 	"\vReplicaName\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
 	"\rRemovalNotice\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xaa\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xc9\x03\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1826,7 +1843,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11lagging_store_ids\x18\b \x03(\x06R\x0flaggingStoreIds\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x00R\x16maxLegacyRequestMillis\x88\x01\x01\x12\"\n" +
 	"\ris_leader_pin\x18\n" +
-	" \x01(\bR\visLeaderPinB\x1c\n" +
+	" \x01(\bR\visLeaderPin\x12\x1d\n" +
+	"\n" +
+	"middle_key\x18\v \x01(\fR\tmiddleKeyB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
 	"\rStatusRequest\"\xd8\x01\n" +
 	"\x06Status\x12(\n" +

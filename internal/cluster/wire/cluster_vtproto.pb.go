@@ -420,6 +420,7 @@ func (m *ReportAck) CloneVT() *ReportAck {
 	r := new(ReportAck)
 	r.ReportId = m.ReportId
 	r.Newest = m.Newest.CloneVT()
+	r.MaxRegionBytes = m.MaxRegionBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -493,6 +494,11 @@ func (m *RegionReport) CloneVT() *RegionReport {
 	if rhs := m.MaxLegacyRequestMillis; rhs != nil {
 		tmpVal := *rhs
 		r.MaxLegacyRequestMillis = &tmpVal
+	}
+	if rhs := m.MiddleKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MiddleKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1629,6 +1635,11 @@ func (m *ReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRegionBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRegionBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Newest != nil {
 		size, err := m.Newest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1764,6 +1775,13 @@ func (m *RegionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MiddleKey) > 0 {
+		i -= len(m.MiddleKey)
+		copy(dAtA[i:], m.MiddleKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MiddleKey)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.IsLeaderPin {
 		i--
@@ -2475,6 +2493,9 @@ func (m *ReportAck) SizeVT() (n int) {
 		l = m.Newest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxRegionBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRegionBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2547,6 +2568,10 @@ func (m *RegionReport) SizeVT() (n int) {
 	}
 	if m.IsLeaderPin {
 		n += 2
+	}
+	l = len(m.MiddleKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5062,6 +5087,25 @@ func (m *ReportAck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRegionBytes", wireType)
+			}
+			m.MaxRegionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRegionBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5514,6 +5558,40 @@ func (m *RegionReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderPin = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MiddleKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MiddleKey = append(m.MiddleKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.MiddleKey == nil {
+				m.MiddleKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

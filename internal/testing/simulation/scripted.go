@@ -91,23 +91,30 @@ var scriptedScenarios = []scenario{
 	{"interrupted-snapshots", useSlowSnapshots, runInterruptedSnapshots},
 }
 
+// useNoSplitsBySize selects the default sizes, which no run reaches.
+func useNoSplitsBySize(w *world) {
+	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxBucketBytes = 0, 0
+}
+
 func useFixedLayout(w *world) {
 	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 5, 3, 0
-	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond, w.config.tuning.Placement.RepairDelay = 0, 0, 0
+	useNoSplitsBySize(w)
+	w.config.tuning.MaxRegionWritesPerSecond, w.config.tuning.Placement.RepairDelay = 0, 0
 }
 
 // useHeavyWrites makes commits arrive between a run's snapshot and the registration of its read set.
 func useHeavyWrites(w *world) {
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 8, 10*time.Millisecond, 100*time.Microsecond
 	w.config.subscriberCount, w.config.advanceProbability, w.config.maxComputeTime = 30, 0.5, time.Millisecond
-	w.config.tuning.MaxRegionBytes = 0
+	useNoSplitsBySize(w)
 }
 
 // useBusyNodes has enough commits that they share messages and log entries.
 func useBusyNodes(w *world) {
 	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 3, 3, choose(w, 0, 3)
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 12, 10*time.Millisecond, time.Millisecond
-	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond = 0, 0
+	useNoSplitsBySize(w)
+	w.config.tuning.MaxRegionWritesPerSecond = 0
 }
 
 // useHotRows makes most mutations update a counter, so that they commit in groups.
