@@ -183,7 +183,7 @@ func (f *boundFunction) invokeAndEncode(current *run, arguments []byte) (result 
 
 func convertError(err error) *function.Error {
 	if application, ok := errors.AsType[*Error](err); ok {
-		thrown := &function.Error{Code: errorcode.FunctionError, Message: application.Message}
+		thrown := &function.Error{Code: errorcode.FunctionError, Message: application.Message, IsApplicationError: true}
 		if application.Data != nil {
 			if thrown.Data, err = codec.Marshal(application.Data); err != nil {
 				return newOpaqueError(fmt.Sprintf("encode the data of error %q: %v", application.Message, err))

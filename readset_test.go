@@ -238,7 +238,7 @@ func TestOnlyApplicationErrorsReachTheCaller(t *testing.T) {
 		thrown, _ := errors.AsType[*function.Error](err)
 		expected := function.Error{Code: errorcode.FunctionError, Message: "the function failed"}
 		if name == "application" {
-			expected.Message, expected.Data = "full", []byte("[1]")
+			expected.Message, expected.Data, expected.IsApplicationError = "full", []byte("[1]"), true
 		}
 		thrown.Detail = ""
 		require.Equal(t, expected, *thrown, name)

@@ -29,6 +29,7 @@ func NewApp() *readset.App {
 
 	readset.Query(app, "loads:loadBoard", db.getLoadBoard)
 	readset.Query(app, "loads:personalBoard", db.getPersonalBoard)
+	readset.Query(app, "loads:composedBoard", db.getComposedBoard)
 	readset.Query(app, "loads:driverOffers", db.getDriverOffers)
 	readset.Mutation(app, "loads:claimLoad", db.claimLoad)
 	readset.Mutation(app, "loads:postLoad", db.postLoad)

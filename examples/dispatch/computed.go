@@ -13,7 +13,7 @@ import (
 func (db *database) addComputedQueries(app *readset.App) {
 	addSummarizedQuery(app, "computed:routeView", db.getRouteView, summarizeRoute)
 	addSummarizedQuery(app, "computed:loadBoard", db.getLoadBoard, summarizeBoard)
-	addSummarizedQuery(app, "computed:personalBoard", db.getPersonalBoard, func(view *personalBoard) (boardSummary, error) {
+	addSummarizedQuery(app, "computed:personalBoard", db.getPersonalBoard, func(view *personalBoard[*board]) (boardSummary, error) {
 		return summarizeBoard(view.Board)
 	})
 	addSummarizedQuery(app, "computed:driverOffers", db.getDriverOffers, summarizeOffers)

@@ -74,14 +74,27 @@ type personalBoardArguments struct {
 	driverArguments
 }
 
-type personalBoard struct {
+type personalBoard[Board any] struct {
 	Driver string `json:"driver"`
 	Truck  string `json:"truck"`
-	Board  *board `json:"board"`
+	Board  Board  `json:"board"`
 }
 
 // getPersonalBoard adds the driver's own row to the load board, so every driver gets a different result.
-func (db *database) getPersonalBoard(ctx *readset.QueryContext, args personalBoardArguments) (*personalBoard, error) {
+func (db *database) getPersonalBoard(ctx *readset.QueryContext, args personalBoardArguments) (*personalBoard[*board], error) {
+	return personalizeBoard(ctx, db, args, db.getLoadBoard)
+}
+
+// getComposedBoard has the same result as getPersonalBoard. Its subscribers share the run of getLoadBoard.
+func (db *database) getComposedBoard(ctx *readset.QueryContext, args personalBoardArguments) (*personalBoard[readset.RawResult], error) {
+	return personalizeBoard(ctx, db, args, func(ctx *readset.QueryContext, args depotArguments) (readset.RawResult, error) {
+		return readset.RunQuery[readset.RawResult](ctx, "loads:loadBoard", args)
+	})
+}
+
+func personalizeBoard[Board any](
+	ctx *readset.QueryContext, db *database, args personalBoardArguments, getBoard func(*readset.QueryContext, depotArguments) (Board, error),
+) (*personalBoard[Board], error) {
 	id, err := args.resolveDriver(ctx)
 	if err != nil {
 		return nil, err
@@ -90,8 +103,8 @@ func (db *database) getPersonalBoard(ctx *readset.QueryContext, args personalBoa
 	if err != nil {
 		return nil, err
 	}
-	shared, err := db.getLoadBoard(ctx, args.depotArguments)
-	return &personalBoard{Driver: caller.Name, Truck: caller.Truck, Board: shared}, err
+	shared, err := getBoard(ctx, args.depotArguments)
+	return &personalBoard[Board]{Driver: caller.Name, Truck: caller.Truck, Board: shared}, err
 }
 
 type offeredLoad struct {

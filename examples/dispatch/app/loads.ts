@@ -20,6 +20,17 @@ export const personalBoard = query({
   },
 });
 
+/** The same result as `personalBoard`. Its subscribers share the run of `loadBoard`. */
+export const composedBoard = query({
+  args: { depot: v.string(), driver: v.optional(v.string()) },
+  handler: async (ctx, args) => {
+    const id = await resolveDriver(ctx, args.driver);
+    const driver = requireRow(await ctx.db.get("drivers", id), "drivers", id);
+    const board: Awaited<ReturnType<typeof readBoard>> = await ctx.runQuery("loads:loadBoard", { depot: args.depot });
+    return { driver: driver.name, truck: driver.truck, board };
+  },
+});
+
 /** The loads that were offered to the driver. */
 export const driverOffers = query({
   args: { driver: v.optional(v.string()) },

@@ -166,6 +166,16 @@ func (s *Snapshot) CountSpans() int { return s.spanCount }
 // GetAddedSpans returns the spans read that are not in Options.Previous, and perhaps some that are.
 func (s *Snapshot) GetAddedSpans() ReadSet { return s.added }
 
+// AddReadSet records the reads of another run at the same stamp, whose outcome this run uses.
+func (s *Snapshot) AddReadSet(readSet ReadSet) error {
+	for span := range readSet.Spans() {
+		s.recordSpan(span)
+		s.keyCount++
+	}
+	s.countPair(readSet, nil)
+	return s.err
+}
+
 // recordSpan reports whether span is known to be in Options.Previous.
 func (s *Snapshot) recordSpan(span kv.Span) bool {
 	s.spanCount++

@@ -162,6 +162,8 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 	}
 	variable := reflect.NewAt(c.goType, source)
 	switch {
+	case c.goType == reflect.TypeFor[RawResult]():
+		return (*RawResult)(source).appendJSON(dst), nil
 	case isInteger(c.kind) && variable.Elem().CanInt():
 		return strconv.AppendInt(dst, variable.Elem().Int(), 10), nil
 	case isInteger(c.kind):

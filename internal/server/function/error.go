@@ -13,6 +13,8 @@ type Error struct {
 	Message string // safe to send to any client
 	Data    []byte // JSON that the function attached for its caller, or nil
 	Detail  string // cause and stack, for the log and the admin only
+	// IsApplicationError marks a thrown error whose Message and Data the app has chosen.
+	IsApplicationError bool
 }
 
 // NewError returns an Error with a formatted message.

@@ -45,7 +45,9 @@ type Call struct {
 	Seed          [32]byte
 	ClaimObserver ClaimObserver // may be nil
 	// Recorder, if not nil, receives the trace of a query. Snapshot is then the snapshot whose spans it counts.
-	Recorder *patch.Recorder
+	Recorder      *patch.Recorder
+	Subquery      *Subquery     // nil unless another function has called this one
+	SubqueryCache SubqueryCache // may be nil
 	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
 	Coroutine *coroutine.Runner
 }
@@ -61,6 +63,8 @@ type Outcome struct {
 	Thrown     *Error    // a thrown error is a result: it has a label and a read set
 	Writes     []kv.Pair // of a mutation that returned
 	ClaimsRead []string  // sorted names of the claims that the run read, absent ones included
+	// HasSubqueries means that the result also depends on functions that Function.Version does not cover.
+	HasSubqueries bool
 }
 
 // Function is one query or mutation. It is safe for concurrent use.

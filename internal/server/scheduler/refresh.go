@@ -31,6 +31,7 @@ type refresh struct {
 	firstChangedAt  kv.Timestamp
 	functionVersion uint64
 	needsRun        bool
+	hasSubqueries   bool
 	claimNames      []string
 	isResolved      bool        // the frontiers of readSet have reached stamp
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
@@ -54,7 +55,8 @@ func (q *query) RunJob(owner *batch.Worker) {
 		s.failRefresh(&r, err, nil)
 		return
 	}
-	if !r.needsRun && callee.Version() == r.functionVersion {
+	hasSameCode := callee.Version() == r.functionVersion && (!r.hasSubqueries || r.stamp.CatalogVersion == r.previous.label.CatalogVersion)
+	if !r.needsRun && hasSameCode {
 		if r.isProbe {
 			s.awaitFrontier(&r, nil)
 		} else {
@@ -125,6 +127,7 @@ func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 		pendingSince:    q.pendingSince,
 		firstChangedAt:  q.firstChangedAt,
 		functionVersion: q.functionVersion,
+		hasSubqueries:   q.hasSubqueries,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
@@ -250,6 +253,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		q.lastChange = Change{Timestamp: r.stamp.Timestamp, IsDeploy: true}
 	}
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
+	q.hasSubqueries = outcome.HasSubqueries
 	q.recordRunTime(runTime)
 	q.mutex.Unlock()
 

@@ -13,6 +13,7 @@ type resultState struct {
 	// current.result is nil before the first run.
 	current         labeledResult
 	functionVersion uint64
+	hasSubqueries   bool          // so any deploy may change the result
 	readSet         cache.ReadSet // immutable; the index covers it by the end of the refresh
 	isIndexWider    bool          // some of the ranges in the index exceed the ranges of readSet
 	intervalCount   int           // changes only under Scheduler.mutex too

@@ -60,6 +60,7 @@ type Scheduler struct {
 	pool    *batch.Pool
 	// defaultCaller stands for a nil Request.Flow, and deliveries is the cause of the jobs that only call sinks.
 	defaultCaller, deliveries batch.Flow
+	subqueries                subqueryTable
 	registrar                 registrar
 	isStalled                 func(kv.Span) bool // cache.IsStalled, bound once
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/patch"
@@ -20,7 +21,10 @@ type worker struct {
 	trace    patch.Trace
 	patcher  patch.Patcher
 
+	subqueries *subqueryTable // of the Scheduler
+
 	// Of the current run:
+	stamp       kv.Stamp
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
 }
@@ -28,7 +32,7 @@ type worker struct {
 func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
 	w, isFound := owner.Scratch.(*worker)
 	if !isFound {
-		w = &worker{Worker: owner, snapshot: s.cache.NewSnapshot()}
+		w = &worker{Worker: owner, snapshot: s.cache.NewSnapshot(), subqueries: &s.subqueries}
 		owner.Scratch = w
 	}
 	return w
@@ -46,8 +50,9 @@ func (w *worker) BeginBlocking() {
 func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
 	w.needsPermit, w.permit = options.IsQuery && options.Previous == nil, batch.Permit{}
+	w.stamp = options.At
 	w.snapshot.Begin(options)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, Recorder: &w.recorder, Coroutine: &w.Coroutine}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &w.recorder, Coroutine: &w.Coroutine}
 	w.recorder.Begin(w.snapshot)
 	outcome, err := callee.Run(&w.call)
 	w.recorder.End()

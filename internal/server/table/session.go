@@ -6,6 +6,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -47,6 +48,9 @@ type Session struct {
 	usage      usage
 	lastRow    patch.RowID
 
+	hasSubqueries bool
+	nestingError  *function.Error // see function.Subquery; the run throws it, even if the function has caught it
+
 	scratch
 }
 
@@ -71,6 +75,9 @@ var sessionPool = sync.Pool{New: func() any { return new(Session) }}
 func Open(call *function.Call, kind function.Kind) *Session {
 	session, _ := sessionPool.Get().(*Session)
 	session.call, session.kind = call, kind
+	if call.Subquery != nil {
+		session.writes = call.Subquery.Writes
+	}
 	return session
 }
 
@@ -105,6 +112,10 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 	if s.err != nil {
 		return function.Outcome{ClaimsRead: s.claimsRead}, s.err
 	}
+	thrown = cmp.Or(s.nestingError, thrown)
+	if s.call.Subquery != nil {
+		s.call.Subquery.NestingError = s.nestingError
+	}
 	if thrown == nil && len(result) > MaxResultBytes {
 		thrown = function.NewLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)
 	}
@@ -116,10 +127,10 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		s.call.Recorder.Discard()
 	}
 	if thrown != nil {
-		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil
+		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}, nil
 	}
-	outcome := function.Outcome{Value: result, ClaimsRead: s.claimsRead}
-	if s.writes != nil {
+	outcome := function.Outcome{Value: result, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}
+	if s.writes != nil && s.call.Subquery == nil {
 		outcome.Writes = s.writes.Items()
 	}
 	return outcome, nil

@@ -47,6 +47,10 @@ func (i *instance) toException(err error, site *quickjs.CallSite) error {
 	if err != nil {
 		return err
 	}
+	return i.newHostException(thrown, cause)
+}
+
+func (i *instance) newHostException(thrown quickjs.Value, cause *function.Error) error {
 	if i.hostErrors == nil {
 		i.hostErrors = map[quickjs.Value]*function.Error{}
 	}
@@ -91,6 +95,7 @@ func (i *instance) describeException(exception *quickjs.Exception) *function.Err
 	if message == quickjs.Undefined {
 		return result
 	}
+	result.IsApplicationError = true
 	result.Message, _ = i.vm.GetString(message)
 	if data != quickjs.Undefined {
 		result.Data, err = i.appendJSON(nil, data, false)

@@ -44,6 +44,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("openCursor", 1, i.openCursor)
 	add("advanceCursor", 1, i.advanceCursor)
 	add("closeCursor", 1, i.closeCursor)
+	add("runQuery", 2, i.runQuery)
 	add("schedule", 3, i.scheduleMutation)
 	add("cancel", 1, i.cancelMutation)
 	add("isAuthenticated", 0, i.isAuthenticated)

@@ -81,7 +81,8 @@ type Totals struct {
 // Herd describes the subscribers of a hot write.
 type Herd struct {
 	Kind        workload.QueryKind
-	SocketCount int // over all workers
+	IsComposed  bool // see workload.Query
+	SocketCount int  // over all workers
 }
 
 // None is the argument or reply of a method that has none.
@@ -275,7 +276,11 @@ func (w *Worker) SetLoad(load Load, _ *None) error {
 func (w *Worker) OpenHerd(herd Herd, _ *None) (err error) {
 	var plans []workload.User
 	for index := w.config.WorkerIndex; index < herd.SocketCount; index += w.config.WorkerCount {
-		plans = append(plans, w.config.Fleet.MakeHerdUser(herd.Kind, index, herd.SocketCount))
+		plan := w.config.Fleet.MakeHerdUser(herd.Kind, index, herd.SocketCount)
+		for queryIndex := range plan.Queries {
+			plan.Queries[queryIndex].IsComposed = herd.IsComposed
+		}
+		plans = append(plans, plan)
 	}
 	w.herdUsers, w.herd, err = w.connectUsers(plans)
 	return err

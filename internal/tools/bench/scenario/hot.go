@@ -31,7 +31,7 @@ const (
 
 // HotResults and HotVariants are the values that HotOptions accepts.
 var (
-	HotResults  = []string{"shared", "personalized"}
+	HotResults  = []string{"shared", "personalized", "composed"}
 	HotVariants = []string{"single", "claim", "repeated", "deploy", "reconnect", "cold"}
 )
 
@@ -148,8 +148,8 @@ func checkChoices(flag string, chosen, allowed []string) error {
 
 func (r *run) measureHerd(ctx context.Context, options HotOptions, result string, claimCount *int) (measurements []*hotMeasurement, err error) {
 	hot := hotRun{run: r, result: result, claimCount: claimCount, deliveryBound: sharedDeliveryBound}
-	herd := generator.Herd{Kind: workload.LoadBoard, SocketCount: options.HerdSocketCount}
-	if result == "personalized" {
+	herd := generator.Herd{Kind: workload.LoadBoard, IsComposed: result == "composed", SocketCount: options.HerdSocketCount}
+	if result != "shared" {
 		share := float64(options.SubscriberCount) / float64(len(r.URLs)) / personalizedResultsPerServer
 		herd.Kind, hot.deliveryBound = workload.PersonalBoard, time.Duration(max(share, 1)*float64(checker.MaxPushDelay))
 	}

@@ -36,16 +36,23 @@ type Query struct {
 	Kind     QueryKind
 	District int
 	Subject  string // an id
+	// IsComposed selects the variant of PersonalBoard that reads the board through a subquery.
+	IsComposed bool
 }
 
 // GetFunction returns the name of the query's function.
-func (q Query) GetFunction() string { return queryFunctions[q.Kind] }
+func (q Query) GetFunction() string {
+	if q.IsComposed {
+		return "loads:composedBoard"
+	}
+	return queryFunctions[q.Kind]
+}
 
 func (q Query) String() string { return fmt.Sprintf("%s(%s)", q.GetFunction(), q.Subject) }
 
 // IsComputed reports whether the result of query has a computed summary.
 func (f Fleet) IsComputed(query Query) bool {
-	return f.HasComputedQueries && query.Kind != TruckHistory
+	return f.HasComputedQueries && query.Kind != TruckHistory && !query.IsComposed
 }
 
 // GetQueryFunction returns the name of the function that the fleet's users call for query.

@@ -57,6 +57,15 @@ export interface Scheduler {
 export interface QueryCtx {
   readonly db: DatabaseReader;
   readonly auth: Auth;
+  /**
+   * Runs a query, which may be internal, with this function's snapshot and caller. It sees the writes of a calling
+   * mutation. Queries that call it with equal arguments at one timestamp share one run, if they agree on the claims
+   * that it reads.
+   */
+  runQuery<Args extends object, Result = any>(
+    query: FunctionReference<"query", Args, Result> | string,
+    args?: NoInfer<Args>,
+  ): Promise<Result>;
 }
 
 export interface MutationCtx extends QueryCtx {

@@ -8,6 +8,11 @@ export class ApplicationError<Data extends JsonValue | undefined = JsonValue | u
   override readonly name = "ApplicationError";
   readonly [APPLICATION_ERROR_MARKER] = true;
 
+  /** The error of a subquery comes from another copy of this class. */
+  static override [Symbol.hasInstance](value: any): boolean {
+    return this === ApplicationError ? value?.[APPLICATION_ERROR_MARKER] === true : super[Symbol.hasInstance](value);
+  }
+
   constructor(
     message: string,
     readonly data?: Data,

@@ -35,6 +35,7 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   /** Reads one row, after all earlier writes. The end and an error close the cursor. */
   advanceCursor(cursor: number): Promise<IteratorResult<any>>;
   closeCursor(cursor: number): void;
+  runQuery(functionName: string, args: object): any;
   schedule(time: number, functionName: string, args: object): string;
   cancel(id: string): boolean;
   isAuthenticated(): boolean;

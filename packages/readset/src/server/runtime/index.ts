@@ -2,7 +2,7 @@
 
 import type { MutationCtx, QueryCtx, ScheduledFunction, Scheduler } from "../context.js";
 import type { CronsDefinition } from "../crons.js";
-import { APPLICATION_ERROR_MARKER } from "../errors.js";
+import { APPLICATION_ERROR_MARKER, ApplicationError } from "../errors.js";
 import type { FunctionDefinition } from "../functions.js";
 import { refuseExtraArguments } from "../options.js";
 import type { Schema } from "../schema.js";
@@ -24,9 +24,13 @@ export function install(host: Host): [QueryCtx, MutationCtx] {
   const { get, insert, patch, replace } = host;
   // A query gets the write methods too, so that it fails with the server's explanation.
   const db = { get, query, insert, patch, replace, delete: host.delete };
+  const runQuery: QueryCtx["runQuery"] = async (callee, args, ...extra: []) => {
+    refuseExtraArguments("runQuery", extra);
+    return host.runQuery(typeof callee === "string" ? callee : callee?.functionName, args ?? {});
+  };
   return [
-    { db, auth },
-    { db, auth, scheduler: createScheduler(host) },
+    { db, auth, runQuery },
+    { db, auth, runQuery, scheduler: createScheduler(host) },
   ];
 }
 
@@ -87,4 +91,9 @@ export function createError(message: string, stack?: string): Error {
   const error = new Error(message);
   if (stack !== undefined) error.stack = stack;
   return error;
+}
+
+/** `dataJson` is empty if the error has no data. */
+export function createApplicationError(message: string, dataJson: string): Error {
+  return new ApplicationError(message, dataJson === "" ? undefined : JSON.parse(dataJson));
 }

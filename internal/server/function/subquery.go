@@ -1,0 +1,28 @@
+package function
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+// Subquery is a call of a query by another function, its parent, within the parent's snapshot.
+type Subquery struct {
+	Name      string
+	Arguments []byte // canonical
+	Version   uint64 // of the function
+	// Parent is nil, and Depth is 1, if the parent is not a subquery itself.
+	Parent *Subquery
+	Depth  int
+	// Writes is what the calling mutation has written so far, or nil.
+	Writes *btree.BTreeG[kv.Pair]
+	// NestingError is set by a run that has met a cycle or the limit of depth. It fails all parents too.
+	NestingError *Error
+}
+
+// SubqueryCache shares the outcomes of subqueries among the runs at one timestamp.
+type SubqueryCache interface {
+	// LoadOrRun returns an outcome of the subquery for identity, and adds its reads to the read set of the current run.
+	// If it has none, it calls run. The outcome is immutable.
+	LoadOrRun(subquery *Subquery, identity Identity, run func() (Outcome, error)) (Outcome, error)
+}
