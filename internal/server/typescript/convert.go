@@ -8,15 +8,22 @@ import (
 	"github.com/readset/readset/internal/server/value"
 )
 
+// The states of a field in the key of a shape.
+const (
+	fieldAbsent byte = iota
+	fieldLoaded
+	fieldLazy
+)
+
 // rowBuilder is the memory with which newRow builds objects.
 type rowBuilder struct {
-	// shapes is keyed by the table's key prefix and one byte per stored field that says if it is present.
+	// shapes is keyed by the table's key prefix and the state of each stored field.
 	shapes     map[string]quickjs.Shape
 	shapeKey   []byte
 	properties []quickjs.Value
 }
 
-// newRow returns a stored row as a plain object, or null if row is nil.
+// newRow returns the row that the session has just read as a plain object, or null if row is nil.
 func (i *instance) newRow(source *schema.Table, row value.Row) (quickjs.Value, error) {
 	if row == nil {
 		return quickjs.Null, nil
@@ -24,32 +31,42 @@ func (i *instance) newRow(source *schema.Table, row value.Row) (quickjs.Value, e
 	if err := row.CheckVersion(); err != nil {
 		return quickjs.Undefined, i.session.AbortCorrupt(err)
 	}
-	b := &i.rows
+	b, rowID := &i.rows, i.traceRow(row)
 	b.shapeKey, b.properties = append(b.shapeKey[:0], source.Primary.Prefix...), b.properties[:0]
 	for id, offset := 0, value.FirstFieldOffset; offset < len(row); id++ {
 		if id == len(source.Columns) {
 			return quickjs.Undefined, i.session.AbortCorrupt(value.ErrCorruptRow)
 		}
-		if text, next := row.ReadShortString(offset); next != 0 {
-			b.shapeKey, offset = append(b.shapeKey, 1), next
-			b.properties = append(b.properties, i.vm.NewASCIIString(text))
-			continue
-		}
 		var field value.Value
-		if offset = row.ReadField(offset, &field); offset == 0 {
+		text, next := row.ReadShortString(offset)
+		isShortString := next != 0
+		if isShortString {
+			field, offset = value.NewString(text), next
+		} else {
+			offset = row.ReadField(offset, &field)
+		}
+		switch {
+		case offset == 0:
 			return quickjs.Undefined, i.session.AbortCorrupt(value.ErrCorruptRow)
+		case field.Kind == value.Absent:
+			b.shapeKey = append(b.shapeKey, fieldAbsent)
+		case rowID != 0 && field.Kind != value.Null:
+			b.addField(fieldLazy, i.trace.newLazyValue(rowID, id, field))
+		case isShortString:
+			b.addField(fieldLoaded, i.vm.NewASCIIString(text))
+		default:
+			property, err := i.newValue(field)
+			if err != nil {
+				return quickjs.Undefined, err
+			}
+			b.addField(fieldLoaded, property)
 		}
-		b.shapeKey = append(b.shapeKey, byte(min(field.Kind, 1)))
-		if field.Kind == value.Absent {
-			continue
-		}
-		property, err := i.newValue(field)
-		if err != nil {
-			return quickjs.Undefined, err
-		}
-		b.properties = append(b.properties, property)
 	}
 	return i.vm.NewObject(i.getRowShape(source), b.properties), nil
+}
+
+func (b *rowBuilder) addField(state byte, property quickjs.Value) {
+	b.shapeKey, b.properties = append(b.shapeKey, state), append(b.properties, property)
 }
 
 func (i *instance) getRowShape(source *schema.Table) quickjs.Shape {
@@ -59,15 +76,15 @@ func (i *instance) getRowShape(source *schema.Table) quickjs.Shape {
 		return shape
 	}
 	var names []quickjs.Atom
-	for id, isPresent := range b.shapeKey[len(source.Primary.Prefix):] {
-		if isPresent != 0 {
+	for id, state := range b.shapeKey[len(source.Primary.Prefix):] {
+		if state != fieldAbsent {
 			names = append(names, i.vm.NewAtom(source.Columns[id].Name))
 		}
 	}
 	if b.shapes == nil {
 		b.shapes = map[string]quickjs.Shape{}
 	}
-	shape = i.vm.NewShape(names)
+	shape = i.vm.NewLazyShape(names, b.properties)
 	b.shapes[string(b.shapeKey)] = shape
 	return shape
 }
@@ -100,15 +117,25 @@ func (i *instance) newKey(primary *schema.Index, fields []value.Value) quickjs.V
 	return i.vm.NewArray(components)
 }
 
-// appendJSON appends v as JSON. isStored refuses NaN and infinities, which JSON turns into null.
+// appendJSON appends v as JSON. isStored applies the stricter rules of a write.
 func (i *instance) appendJSON(buffer []byte, v quickjs.Value, isStored bool) ([]byte, error) {
-	text, isPlain := i.vm.AppendPlainJSON(buffer, v, table.MaxResultBytes)
+	text, isPlain, err := i.appendPlainJSON(buffer, v)
+	if err != nil || isPlain {
+		return text, err
+	}
+	return i.appendGeneralJSON(buffer, v, isStored)
+}
+
+// appendPlainJSON runs no JavaScript. It returns false if v needs appendGeneralJSON.
+func (i *instance) appendPlainJSON(buffer []byte, v quickjs.Value) (text []byte, isPlain bool, err error) {
+	text, isPlain = i.vm.AppendPlainJSON(buffer, v, table.MaxResultBytes)
 	if len(text) > table.MaxResultBytes {
-		return nil, function.NewLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxResultBytes)
+		return nil, false, function.NewLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxResultBytes)
 	}
-	if isPlain {
-		return text, nil
-	}
+	return text, isPlain, nil
+}
+
+func (i *instance) appendGeneralJSON(buffer []byte, v quickjs.Value, isStored bool) ([]byte, error) {
 	result, err := i.callRuntime("stringify", v, quickjs.NewBoolean(isStored))
 	if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type instance struct {
 	// Later runs reuse the memory of these.
 	operations operationQueue
 	rows       rowBuilder
+	trace      fieldTrace
 	resultText []byte
 }
 
@@ -81,6 +82,7 @@ func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
 	if i.runtime, err = i.vm.Evaluate(bytecode); err != nil {
 		return err
 	}
+	i.vm.SetLazySource(i)
 	i.vm.WatchUndefinedVariables(i.checkUndefinedVariable)
 	contexts, err := i.callRuntime("install", i.newHost())
 	if err != nil {
@@ -152,6 +154,7 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 	defer func() {
 		i.run = run{}
 		i.operations.reset()
+		i.trace.reset()
 		clear(i.rows.shapes)
 	}()
 	var result []byte
@@ -169,6 +172,10 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 		thrown = refused.cause
 	} else if err != nil {
 		_ = i.session.Abort(err) // Finish returns it
+	}
+	// A run with a large heap might exceed its memory limit with other values.
+	if err == nil && thrown == nil && i.vm.IsReusable() {
+		call.Recorder.Complete()
 	}
 	return i.session.Finish(result, thrown)
 }
@@ -201,11 +208,11 @@ func (i *instance) callHandler() ([]byte, error) {
 
 func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
 	const maxReusedBytes = 256 << 10
-	text, err := i.appendJSON(i.resultText[:0], result, false)
+	validator := i.module.functions[i.function.index].resultValidator
+	text, err := i.appendResultJSON(i.resultText[:0], result, validator)
 	if err == nil && !i.operations.isEmpty() {
 		err = function.NewUsageError("a getter or toJSON method of the result used the database")
 	}
-	validator := i.module.functions[i.function.index].resultValidator
 	if exception, isThrown := errors.AsType[*quickjs.Exception](err); isThrown && validator != nil {
 		// The message may have the path of a field that the validator would have kept from the caller.
 		err = &function.Error{Code: errorcode.FunctionError, Message: opaqueMessage, Detail: i.describeException(exception).Detail}

@@ -82,6 +82,9 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	if !isListEmpty(&function.Fchild_list) {
 		a.rewriteFunction(correctScopes)
 	}
+	if a.hasOpcode[engine.EOP_define_field] || a.hasOpcode[engine.EOP_copy_data_properties] {
+		a.rewriteFunction(rewriteLiterals)
+	}
 	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
 	}

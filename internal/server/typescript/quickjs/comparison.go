@@ -8,16 +8,6 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
-// comparisonKey is the property of Boolean.prototype that holds compareValues, since serialized bytecode cannot hold
-// a native function. It is a private symbol, which JavaScript can neither list nor change.
-const comparisonKey = engine.EJS_ATOM_Private_brand
-
-// installComparison makes compareValues the call handler of a new class, which needs no stack frame.
-func (vm *VM) installComparison() {
-	function := vm.newHookObject("Comparison", engine.TJSClassDef{Fcall: getFunctionPointer(compareValues)})
-	engine.XJS_DefinePropertyValue(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_BOOLEAN).toEngine(), comparisonKey, function, 0)
-}
-
 // canCreateBigInt reports whether source, parsed as root, has a bigint literal or names a built-in that creates a bigint.
 func canCreateBigInt(source string, root *engine.TJSFunctionDef) bool {
 	return strings.Contains(source, "BigInt") || strings.Contains(source, "BigUint64") || hasBigIntLiteral(root)
@@ -40,11 +30,7 @@ func correctComparisons(output *assembler, code []instruction) {
 	for _, current := range code {
 		opcode := current.getOpcode()
 		if engine.EOP_lt <= opcode && opcode <= engine.EOP_gte && previousOpcode != engine.EOP_push_i32 {
-			output.emit(engine.EOP_push_true)
-			output.emitWithOperand(engine.EOP_get_field, comparisonKey)
-			output.emit(engine.EOP_rot3r) // function left right
-			output.emitWithOperand(engine.EOP_push_i32, uint32(opcode))
-			output.emitWithOperand(engine.EOP_call, 3)
+			output.emitHookCall(uint32(opcode), 2)
 		} else {
 			output.copyInstruction(current)
 		}
@@ -54,10 +40,8 @@ func correctComparisons(output *assembler, code []instruction) {
 	}
 }
 
-// compareValues takes the left operand, the right operand and the opcode of a comparison.
-func compareValues(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, _ int32, address uintptr, _ int32) engine.TJSValue {
-	arguments := at[[3]Value](address)
-	opcode := engine.TOPCodeEnum(arguments[2].bits)
+// compareValues takes the left and the right operand.
+func compareValues(tls *libc.TLS, context uintptr, arguments []Value, opcode engine.TOPCodeEnum) engine.TJSValue {
 	if arguments[0].Kind() == KindNumber && arguments[1].Kind() == KindNumber {
 		return NewBoolean(compareNumbers(arguments[0].GetNumber(), arguments[1].GetNumber(), opcode)).toEngine()
 	}

@@ -19,16 +19,6 @@ func (vm *VM) WatchUndefinedVariables(check func(name string) error) {
 	engine.XJS_SetPrototype(vm.tls, vm.context, at[engine.TJSContext](vm.context).Fglobal_obj, prototype)
 }
 
-// newHookObject returns the only instance of a new class.
-func (vm *VM) newHookObject(className string, definition engine.TJSClassDef) engine.TJSValue {
-	class, address := engine.EJS_CLASS_INIT_COUNT+vm.hookClassCount, vm.allocate(int(unsafe.Sizeof(definition)))
-	vm.hookClassCount++
-	definition.Fclass_name = vm.newCString(className)
-	*at[engine.TJSClassDef](address) = definition
-	engine.XJS_NewClass(vm.tls, vm.runtime, class, address)
-	return engine.XJS_NewObjectProtoClass(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_OBJECT).toEngine(), class)
-}
-
 // observeMissingGlobal is the property lookup of the global object's prototype, which has no properties.
 func observeMissingGlobal(_ *libc.TLS, context, _ uintptr, _ engine.TJSValue, name engine.TJSAtom) int32 {
 	vm := getVM(context)

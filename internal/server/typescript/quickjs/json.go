@@ -2,6 +2,7 @@ package quickjs
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -93,7 +94,10 @@ type objectLayout struct {
 	members []layoutMember
 }
 
-type layoutMember struct{ propertyIndex, labelStart, labelEnd int }
+type layoutMember struct {
+	property                            engine.TJSShapeProperty
+	propertyIndex, labelStart, labelEnd int
+}
 
 func (e *plainEncoder) appendValue(v Value, depth int) bool {
 	switch v.tag {
@@ -111,6 +115,12 @@ func (e *plainEncoder) appendValue(v Value, depth int) bool {
 		e.buffer = strconv.AppendBool(e.buffer, v.IsTrue())
 	case engine.EJS_TAG_NULL, engine.EJS_TAG_UNDEFINED:
 		e.buffer = append(e.buffer, "null"...)
+	case lazyTag:
+		extended, isCopied := e.vm.lazySource.AppendCopy(e.buffer, LazyID(v.bits))
+		if !isCopied {
+			return e.appendValue(e.vm.loadIfLazy(v), depth)
+		}
+		e.buffer = extended
 	case engine.EJS_TAG_OBJECT:
 		if depth == maxPlainDepth || len(e.buffer) > e.maxBytes {
 			return false
@@ -144,13 +154,19 @@ func (e *plainEncoder) appendArray(array Value, depth int) bool {
 	return true
 }
 
+// areShapesEqual also compares the content, since the engine gives an object its own copy when it loads a lazy property. right may be 0.
+func areShapesEqual(left, right uintptr) bool {
+	return left == right ||
+		right != 0 && at[engine.TJSShape](left).Fproto == at[engine.TJSShape](right).Fproto && slices.Equal(getShapeProperties(left), getShapeProperties(right))
+}
+
 // findLayout returns nil if object is not plain. Most objects have the shape of the last one at their depth.
 func (e *plainEncoder) findLayout(object Value, depth int) *objectLayout {
 	for len(e.vm.layouts) <= depth {
 		e.vm.layouts = append(e.vm.layouts, new(objectLayout))
 	}
 	layout := e.vm.layouts[depth]
-	if object.hasClass(engine.EJS_CLASS_OBJECT) && object.getShape() == layout.shape {
+	if object.hasClass(engine.EJS_CLASS_OBJECT) && areShapesEqual(object.getShape(), layout.shape) {
 		return layout
 	}
 	if !e.vm.IsPlainObject(object) {
@@ -164,7 +180,7 @@ func (e *plainEncoder) findLayout(object Value, depth int) *objectLayout {
 			return nil
 		}
 		layout.labels = append(value.AppendString(layout.labels, text), ':')
-		layout.members = append(layout.members, layoutMember{index, start, len(layout.labels)})
+		layout.members = append(layout.members, layoutMember{getShapeProperties(layout.shape)[index], index, start, len(layout.labels)})
 	}
 	return layout
 }
@@ -177,7 +193,10 @@ func (e *plainEncoder) appendObject(object Value, depth int) bool {
 	e.buffer = append(e.buffer, '{')
 	start := len(e.buffer)
 	for _, member := range layout.members {
-		property := object.getOwnProperty(member.propertyIndex)
+		property, isData := e.vm.peekProperty(object, member.propertyIndex, member.property)
+		if !isData {
+			return false
+		}
 		if property.tag == engine.EJS_TAG_UNDEFINED {
 			continue
 		}

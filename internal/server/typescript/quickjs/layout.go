@@ -15,11 +15,12 @@ const (
 	stringHeaderBytes = int(unsafe.Sizeof(engine.TJSString{}))
 	valueBytes        = int(unsafe.Sizeof(engine.TJSValue{}))
 
-	stringWideBit      = 1 << 31 // in JSString.F__ccgo0, above the length
-	atomTypeShift      = 30      // in JSString.F__ccgo4
-	atomIntegerBit     = 1 << 31
-	propertyFlagsShift = 26     // in JSShapeProperty.F__ccgo0
-	objectFastArrayBit = 1 << 4 // in JSObject.F__ccgo16
+	stringWideBit       = 1 << 31 // in JSString.F__ccgo0, above the length
+	atomTypeShift       = 30      // in JSString.F__ccgo4
+	atomIntegerBit      = 1 << 31
+	propertyFlagsShift  = 26     // in JSShapeProperty.F__ccgo0
+	objectFastArrayBit  = 1 << 4 // in JSObject.F__ccgo16
+	objectExtensibleBit = 1 << 1
 )
 
 // fastArray is the member of JSObject.Fu that a dense array uses.
@@ -144,6 +145,26 @@ func compareOperands(tls *libc.TLS, context, stackTop uintptr, opcode engine.TOP
 //go:linkname applyUnaryOperator modernc.org/libquickjs._js_unary_arith_slow
 func applyUnaryOperator(tls *libc.TLS, context, stackTop uintptr, opcode engine.TOPCodeEnum) int32
 
+//go:linkname addProperty modernc.org/libquickjs._add_property
+func addProperty(tls *libc.TLS, context, object uintptr, name engine.TJSAtom, flags int32) uintptr
+
+//go:linkname copyDataProperties modernc.org/libquickjs._JS_CopyDataProperties
+func copyDataProperties(tls *libc.TLS, context uintptr, target, source, excluded engine.TJSValue, isAssignment int32) int32
+
+//go:linkname convertToObject modernc.org/libquickjs._JS_ToObject
+func convertToObject(tls *libc.TLS, context uintptr, value engine.TJSValue) engine.TJSValue
+
+//go:linkname getAtomIndex modernc.org/libquickjs._js_get_atom_index
+func getAtomIndex(tls *libc.TLS, runtime, text uintptr) engine.TJSAtom
+
+//go:linkname createFunctionPrototype modernc.org/libquickjs._js_instantiate_prototype
+func createFunctionPrototype(tls *libc.TLS, context, function uintptr, name engine.TJSAtom, opaque uintptr) engine.TJSValue
+
+// autoInitFunctions is indexed by the low bits of the context in the slot of an auto-init property.
+//
+//go:linkname autoInitFunctions modernc.org/libquickjs._js_autoinit_func_table
+var autoInitFunctions [3]uintptr
+
 // opcodeTable is indexed by the opcodes of the parser.
 //
 //go:linkname opcodeTable modernc.org/libquickjs._opcode_info
@@ -225,18 +246,31 @@ func (v Value) mayHaveProperty(name Atom) bool {
 		if current.Fclass_id != engine.EJS_CLASS_OBJECT && current.Fclass_id != engine.EJS_CLASS_ARRAY {
 			return true
 		}
-		shape, properties := at[engine.TJSShape](current.Fshape), getShapeProperties(current.Fshape)
-		buckets := getSlice[uint32](current.Fshape+unsafe.Sizeof(*shape), int(shape.Fprop_hash_mask)+1)
-		for position := buckets[uint32(name)&shape.Fprop_hash_mask]; position != 0; {
-			property := properties[position-1]
-			if Atom(property.Fatom) == name {
-				return true
-			}
-			position = property.F__ccgo0 & (1<<propertyFlagsShift - 1)
+		if index, _ := findOwnProperty(current.Fshape, name); index >= 0 {
+			return true
 		}
-		address = shape.Fproto
+		address = at[engine.TJSShape](current.Fshape).Fproto
 	}
 	return false
+}
+
+// findOwnProperty returns the index of name in the shape at address, or -1.
+func findOwnProperty(address uintptr, name Atom) (int, engine.TJSShapeProperty) {
+	shape, properties := at[engine.TJSShape](address), getShapeProperties(address)
+	buckets := getSlice[uint32](address+unsafe.Sizeof(*shape), int(shape.Fprop_hash_mask)+1)
+	for number := buckets[uint32(name)&shape.Fprop_hash_mask]; number != 0; {
+		property := properties[number-1]
+		if Atom(property.Fatom) == name {
+			return int(number - 1), property
+		}
+		number = property.F__ccgo0 & (1<<propertyFlagsShift - 1)
+	}
+	return -1, engine.TJSShapeProperty{}
+}
+
+// isEnumerable is false for a deleted property, which has no flags.
+func isEnumerable(property engine.TJSShapeProperty) bool {
+	return property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_ENUMERABLE != 0
 }
 
 func getShapeProperties(address uintptr) []engine.TJSShapeProperty {
@@ -278,14 +312,13 @@ func (vm *VM) getClassPrototype(class int) Value {
 // allocateObject returns an object of the shape, whose properties the caller must initialize
 // before the engine runs again.
 func (vm *VM) allocateObject(shape uintptr, class uint16) (Value, []Value) {
-	const extensibleBit = 1 << 1
 	layout := at[engine.TJSShape](shape)
 	*getReferenceCount(shape)++
 	address := vm.allocate(int(unsafe.Sizeof(engine.TJSObject{})))
 	properties := vm.allocate(int(layout.Fprop_size) * valueBytes)
 
 	// The zero type in the block header marks an object. Append it to the collector's list.
-	*at[engine.TJSObject](address) = engine.TJSObject{F__ccgo16: extensibleBit, Fclass_id: class, Fshape: shape, Fprop: properties}
+	*at[engine.TJSObject](address) = engine.TJSObject{F__ccgo16: objectExtensibleBit, Fclass_id: class, Fshape: shape, Fprop: properties}
 	appendToList(&at[engine.TJSRuntime](vm.runtime).Fgc_obj_list, address)
 	return newReference(engine.EJS_TAG_OBJECT, address), getSlice[Value](properties, int(layout.Fprop_count))
 }

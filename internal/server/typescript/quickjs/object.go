@@ -31,7 +31,9 @@ func (vm *VM) NewShape(names []Atom) Shape {
 // NewObject returns a plain object with one value for each name of the shape. It takes over the caller's references to values.
 func (vm *VM) NewObject(shape Shape, values []Value) Value {
 	object, properties := vm.allocateObject(shape.address, engine.EJS_CLASS_OBJECT)
-	copy(properties, values)
+	for index := range properties {
+		properties[index] = vm.encodeSlot(values[index])
+	}
 	return object
 }
 
@@ -97,7 +99,7 @@ func (v Value) hasClass(class uint16) bool {
 
 func (v Value) getShape() uintptr { return at[engine.TJSObject](v.getAddress()).Fshape }
 
-// IsPlainObject reports whether v inherits directly from Object.prototype and has only data
+// IsPlainObject reports whether v inherits directly from Object.prototype and has only data properties and lazy
 // properties, none of them named toJSON or by an array index. Such an object can be read without
 // running JavaScript, and enumerates in insertion order.
 func (vm *VM) IsPlainObject(v Value) bool {
@@ -108,9 +110,8 @@ func (vm *VM) IsPlainObject(v Value) bool {
 	if at[engine.TJSShape](shape).Fproto != vm.getClassPrototype(engine.EJS_CLASS_OBJECT).getAddress() {
 		return false
 	}
-	for _, property := range getShapeProperties(shape) {
-		if property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_TMASK != 0 || property.Fatom == engine.EJS_ATOM_toJSON ||
-			vm.isIndex(Atom(property.Fatom)) {
+	for index, property := range getShapeProperties(shape) {
+		if _, isData := vm.peekProperty(v, index, property); !isData || property.Fatom == engine.EJS_ATOM_toJSON || vm.isIndex(Atom(property.Fatom)) {
 			return false
 		}
 	}
@@ -148,7 +149,11 @@ func isDecimal[Unit byte | uint16](units []Unit, digitCount int) bool {
 func (vm *VM) ListProperties(v Value) iter.Seq2[Value, Value] {
 	return func(yield func(name, value Value) bool) {
 		for index, name := range vm.listNames(v) {
-			if !yield(name, v.getOwnProperty(index)) {
+			member, _ := vm.peekProperty(v, index, getShapeProperties(v.getShape())[index])
+			if member.IsLazy() {
+				member = vm.loadIfLazy(member)
+			}
+			if !yield(name, member) {
 				return
 			}
 		}
@@ -159,8 +164,7 @@ func (vm *VM) ListProperties(v Value) iter.Seq2[Value, Value] {
 func (vm *VM) listNames(v Value) iter.Seq2[int, Value] {
 	return func(yield func(index int, name Value) bool) {
 		for index, property := range getShapeProperties(v.getShape()) {
-			// A deleted property has no flags.
-			if property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_ENUMERABLE == 0 {
+			if !isEnumerable(property) {
 				continue
 			}
 			name, isSymbol := vm.getAtomString(Atom(property.Fatom))
@@ -169,8 +173,4 @@ func (vm *VM) listNames(v Value) iter.Seq2[int, Value] {
 			}
 		}
 	}
-}
-
-func (v Value) getOwnProperty(index int) Value {
-	return *at[Value](at[engine.TJSObject](v.getAddress()).Fprop + uintptr(index*valueBytes))
 }

@@ -63,6 +63,7 @@ type VM struct {
 	promiseShape           uintptr
 	hookClassCount         engine.TJSClassID
 	checkUndefinedVariable func(name string) error
+	lazySource             LazySource
 	asyncState
 	moduleSources map[Atom]*moduleSource // by file name
 	hostFunctions []hostFunction
@@ -127,7 +128,7 @@ func New(limits Limits) (*VM, error) {
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
 		at[engine.TJSContext](vm.context).Feval_internal = getFunctionPointer(refuseSource)
 		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
-		vm.installComparison()
+		vm.installHook()
 		vm.installFunctionToString()
 		vm.installContinuations()
 		vm.installGeneratorMethods()
