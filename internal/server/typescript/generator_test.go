@@ -17,7 +17,7 @@ var productions = map[string][2][]string{
 	"Object": {{`@Row`, `({ @Field: @Row.@Field })`}, {
 		`({ @Member, @Member })`, `({ @Member, @Member, @Member })`, `({ @Member })`, `({ ...@Object, @Member })`, `(@Value ? @Object : @Object)`,
 		`Object.assign({}, @Object)`, `Object.assign(@Object, @Object)`, `Object.freeze(@Object)`, `Object.seal(@Object)`, `Object.preventExtensions(@Object)`,
-		`Object.create(@Object)`, `Object.fromEntries(Object.entries(@Object).slice(2))`, `Object.getOwnPropertyDescriptors(@Object)`,
+		`Object.create(@Object)`, `({ __proto__: @Row, @Member })`, `Object.fromEntries(Object.entries(@Object).slice(2))`, `Object.getOwnPropertyDescriptors(@Object)`,
 		`Object.defineProperty(@Object, "@Field", { enumerable: false })`, `Object.setPrototypeOf(@Object, null)`,
 		`new Proxy(@Object, {})`, `new Proxy(@Object, { get: (target, name) => typeof target[name] === "string" ? target[name].length : target[name] })`,
 		`structuredClone(@Row)`, `JSON.parse(JSON.stringify(@Object))`, `(({ @Field: _, ...rest }) => rest)(@Object)`,
@@ -27,7 +27,7 @@ var productions = map[string][2][]string{
 	"Member": {{`@Field: @Row.@Field`, `copy: @Row?.@Field`, `other: @Row.@Field ?? @Row.@Field`, `...@Row`}, {
 		`@Field: @Value`, `@Field: @Object.@Field`, `inner: @Object`, `list: @List`, `...@Object`, `...@Value`, `choice: @Value ? @Row.@Field : @Row.@Field`,
 		`both: @Value && @Row.@Field`, `either: @Row.@Field || @Row.@Field`, `deep: rows[3]?.nested?.rank ?? null`, `[@Row.text]: @Row.@Field`, `7: @Row.@Field`,
-		`"": @Row.@Field`, `get ["computed"]() { return @Row.@Field; }`, `get ["self"]() { return this.text; }`, `__proto__: @Row`, `then: @Row.@Field`,
+		`"": @Row.@Field`, `get ["computed"]() { return @Row.@Field; }`, `get ["self"]() { return this.text; }`, `then: @Row.@Field`,
 		`toJSON: () => ({ late: @Row.@Field })`, `date: new Date(0)`, `size: @Row.text.length`,
 	}},
 	"List": {{`rows`, `rows.map((a) => ({ @Member, @Member }))`, `[@Row, @Row]`}, {

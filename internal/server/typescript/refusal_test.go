@@ -47,7 +47,8 @@ func TestUnsupportedAPIsFailTheRunByName(t *testing.T) {
 	evaluate := newEvaluator(t)
 	for expression, expected := range map[string]string{
 		`fetch("/")`: "fetch", `setTimeout(() => {})`: "setTimeout", `Buffer.from("")`: "Buffer", `process.env.KEY`: "process",
-		`performance.now()`: "performance", `new WeakRef({})`: "WeakRef", `crypto.subtle.digest()`: "crypto.subtle.digest",
+		`(/(a)/.test("a"), RegExp.$1)`: "RegExp.$1",
+		`performance.now()`:            "performance", `new WeakRef({})`: "WeakRef", `crypto.subtle.digest()`: "crypto.subtle.digest",
 		`new Intl.Locale("en")`: "Intl.Locale", `new Intl.PluralRules().select(1)`: "Intl.PluralRules",
 		`Intl.getCanonicalLocales("en")`: "Intl.getCanonicalLocales", `Intl.Collator.supportedLocalesOf("en")`: "Intl.Collator.supportedLocalesOf",
 		`Intl.NumberFormat().formatToParts(1)`: "Intl.NumberFormat.formatToParts", `new TextDecoder("gbk").decode()`: `"gbk"`,

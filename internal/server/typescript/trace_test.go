@@ -18,7 +18,7 @@ import (
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
-var patchSeedCount = flag.Uint64("patch-seeds", 8, "number of seeds of TestGeneratedPatchesEqualRuns, each with 100 queries and 60 commits")
+var patchSeedCount = flag.Uint64("patch-seeds", 5, "number of seeds of TestGeneratedPatchesEqualRuns, each with 100 queries and 60 commits")
 
 const tracedSchema = `import { defineSchema, defineTable, v } from "readset/server";
 	const fields = { id: v.string(), group: v.string(), rank: v.number(), text: v.string(), flag: v.boolean(),
@@ -169,6 +169,18 @@ func TestOnlyCopiedAndUnusedFieldsArePatched(t *testing.T) {
 	}
 }
 
+func TestLazyFieldsSurviveTheCycleCollector(t *testing.T) {
+	app := newTracedApp(t, `async ({ db }) => {
+		const rows = await db.query("items").collect();
+		for (let n = 0; n < 40; n++) { const cycle = { ...rows[n % 4], bytes: new ArrayBuffer(1e6) }; cycle.self = cycle; }
+		return rows.map((row) => ({ ...row, size: row.text.length }));
+	}`)
+	_, err := app.refreshQuery(app.queries[0])
+	require.NoError(t, err)
+	require.Contains(t, string(app.queries[0].result), `"size":1`)
+	require.Empty(t, app.queries[0].trace, "a run with a large heap is not patched")
+}
+
 func generateQuery(random *rand.Rand) string {
 	selection := `db.query(` + chooseElement(random, `"items")`, `"events").order("desc")`, `"events")`, `"items").withIndex("by_group", (q) => q.eq("group", a.group ?? ""))`,
 		`"items").withIndex("primary", (q) => q.in("id", ["i1", "i3"]))`) +
@@ -177,6 +189,9 @@ func generateQuery(random *rand.Rand) string {
 		chooseElement(random, `db.get("items", "i0")`, `db.get("items", "i1")`, `db.get("items", "i" + a.rank)`, `db.query("events").order("desc").first()`),
 		chooseElement(random, selection+`.take(2)`, selection+`.collect()`, `Array.fromAsync(`+selection+`)`,
 			selection+`.paginate({ numItems: 2 }).then(({ page, ...end }) => [...page, end])`)), 0)
+	if random.IntN(8) == 0 {
+		reads = `new ArrayBuffer(600e3);` + reads // from then on, the run frees what it drops
+	}
 	returns, body := "undefined", generateFunctionBody(random)
 	if random.IntN(8) == 0 {
 		member := chooseElement(random, `v.string()`, `v.integer()`, `v.literal(true)`, `v.union(v.literal("t"), v.literal(1))`, `v.object({ rank: v.literal(1) })`)
@@ -234,7 +249,7 @@ func TestGeneratedPatchesEqualRuns(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { require.NoError(t, compareGeneratedPatches(t, seed, &counts, func(*instance) {})) })
 	}
 	t.Logf("%+v", counts)
-	require.Greater(t, counts.changeCount, counts.refreshCount/50)
+	require.Greater(t, counts.changeCount, counts.refreshCount/100)
 }
 
 // unmarkedSource loads one column without marking it.

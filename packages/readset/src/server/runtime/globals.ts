@@ -9,6 +9,7 @@ export function installGlobals(host: Host): void {
   for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
   limitIteratorDepth(globals["Iterator"]);
   correctAsUintN();
+  refuseLastMatch();
   globals["Date"] = createDate(host);
   installLocales(host, host.getTime);
   Math.random = host.getRandom;
@@ -28,6 +29,17 @@ export function refuseBigInts(): void {
     const owner: any = name in globalThis ? globalThis : DataView.prototype;
     const fail = () => refuse(`${name} is not supported under a computed name; write the name in the module's source`);
     owner[name] = new Proxy(owner[name], { apply: fail, construct: fail });
+  }
+}
+
+/** The engine does not remember the last match, so these legacy properties would be undefined. */
+function refuseLastMatch(): void {
+  const get = () =>
+    refuse("RegExp.$1 and the other static results of a match are not supported; use the result of exec()");
+  for (const name of "$1 $2 $3 $4 $5 $6 $7 $8 $9 $_ $& $+ $` $' input lastMatch lastParen leftContext rightContext".split(
+    " ",
+  )) {
+    Object.defineProperty(RegExp, name, { get, configurable: true });
   }
 }
 
