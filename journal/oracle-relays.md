@@ -20,10 +20,21 @@ The system leader publishes only the number of relays, so the cluster version an
 | After a failure | A random other relay, for good | Returning to a home relay, which costs a retry each time while that is down. Staying with the oracle, which keeps an overloaded oracle overloaded |
 | Witnesses as relays | Last | First. They already answer every relay |
 
+## Work under the oracle's lock
+
+With few requesters, the lock was the next limit: 1.2 µs for each commit, almost half of it cache misses in the tables of issued timestamps. `BenchmarkGrant`, three alternating runs, in ns:
+
+| Change | One participant | Two |
+|---|---|---|
+| None | 1,183 to 1,356 | 1,458 to 1,592 |
+| A single participant skips the table of waiting transactions | 1,046 to 1,182 | 1,424 to 1,501 |
+| Also, issued timestamps are partitioned by snapshot | 623 to 655 | 1,011 to 1,230 |
+
 ## Checks
 
 The timestamp model has 281,010 states with a relay that restarts and delivers any answer late, and the feed model 45,656. Their nine variants each break a property.
-The simulation passed 240 runs of its random faults with one or two relays; the worst push took 804 ms.
+The simulation passed 240 runs of its random faults with one or two relays; the worst push took 804 ms. On five real nodes with two relays, `chaos` at scale 0.01 killed and
+paused the oracle and another node, and restarted all: 600,850 results had no violation, and the worst push took 401 ms.
 
 ## What failed
 

@@ -18,11 +18,34 @@ const grantRetention = time.Second
 type grantTable struct {
 	current, previous grantGeneration
 	rotationTime      time.Duration
+	single            waitingTransaction // reused for each transaction with one participant, which never waits
 }
 
 type grantGeneration struct {
 	waiting map[kv.TransactionID]*waitingTransaction
-	issued  map[kv.TransactionID]kv.Stamp
+	issued  issuedTable
+}
+
+// issuedTable is partitioned by snapshot timestamp. Nearly all requests have a recent snapshot, so the partitions in use fit
+// the CPU's cache.
+type issuedTable map[kv.Timestamp]map[kv.TransactionID]kv.Stamp
+
+// partitionMicros is the range of snapshot timestamps in one partition of an issuedTable.
+const partitionMicros = 2048
+
+func (t issuedTable) find(id kv.TransactionID) (kv.Stamp, bool) {
+	stamp, isFound := t[id.SnapshotTimestamp/partitionMicros][id]
+	return stamp, isFound
+}
+
+func (t issuedTable) add(id kv.TransactionID, stamp kv.Stamp) {
+	key := id.SnapshotTimestamp / partitionMicros
+	partition := t[key]
+	if partition == nil {
+		partition = map[kv.TransactionID]kv.Stamp{}
+		t[key] = partition
+	}
+	partition[id] = stamp
 }
 
 // waitingTransaction lacks the request of some participant.
@@ -44,19 +67,23 @@ type addressedGrants struct {
 func (t *grantTable) rotate(now time.Duration) {
 	if t.current.issued == nil || now >= t.rotationTime {
 		t.previous, t.rotationTime = t.current, now+grantRetention
-		t.current = grantGeneration{map[kv.TransactionID]*waitingTransaction{}, make(map[kv.TransactionID]kv.Stamp, len(t.previous.issued))}
+		t.current = grantGeneration{map[kv.TransactionID]*waitingTransaction{}, issuedTable{}}
 	}
 }
 
 func (t *grantTable) findIssued(id kv.TransactionID) (kv.Stamp, bool) {
-	if stamp, isFound := t.current.issued[id]; isFound {
+	if stamp, isFound := t.current.issued.find(id); isFound {
 		return stamp, true
 	}
-	stamp, isFound := t.previous.issued[id]
+	stamp, isFound := t.previous.issued.find(id)
 	return stamp, isFound
 }
 
-func (t *grantTable) getWaiting(id kv.TransactionID) *waitingTransaction {
+func (t *grantTable) getWaiting(id kv.TransactionID, participantCount uint32) *waitingTransaction {
+	if participantCount <= 1 {
+		t.single.participants = t.single.buffer[:0]
+		return &t.single
+	}
 	waiting := t.current.waiting[id]
 	if waiting == nil {
 		if waiting = t.previous.waiting[id]; waiting == nil {
@@ -75,7 +102,7 @@ func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest,
 		i.pushGrant(participant, stamp)
 		return
 	}
-	waiting := i.grants.getWaiting(id)
+	waiting := i.grants.getWaiting(id, request.ParticipantCount)
 	if index := slices.IndexFunc(waiting.participants, func(other addressedRequest) bool { return other.RegionId == request.RegionId }); index < 0 {
 		waiting.participants = append(waiting.participants, participant)
 	} else {
@@ -89,7 +116,7 @@ func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest,
 		return
 	}
 	delete(i.grants.current.waiting, id)
-	i.grants.current.issued[id] = stamp
+	i.grants.current.issued.add(id, stamp)
 	for _, participant := range waiting.participants {
 		if participant.IsNewLeader {
 			i.fence = stamp.Timestamp
