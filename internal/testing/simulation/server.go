@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
@@ -56,6 +57,7 @@ func (s *server) start() {
 	s.flows = map[int]*batch.Flow{}
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, Pool: pool, Logger: logger,
+		PatchCheckInterval: math.MaxUint64, // a check would correct a wrong patch before the checker sees it
 	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
 	s.executor = mutation.NewExecutor(transactor, catalog, pool)

@@ -174,7 +174,7 @@ func (r *run) dispatch() {
 
 // parseNumber returns the decimal number at the start of text, or 0.
 func parseNumber(text []byte) (number int) {
-	for _, digit := range text {
+	for _, digit := range decodeRow(text) {
 		if digit < '0' || digit > '9' {
 			break
 		}
@@ -184,7 +184,7 @@ func parseNumber(text []byte) (number int) {
 }
 
 func (r *run) printPair(key, value []byte) {
-	r.output.WriteString(strings.ReplaceAll(string(key[1:]), "\x00", ".") + "=" + string(value) + " ")
+	r.output.WriteString(strings.ReplaceAll(string(key[1:]), "\x00", ".") + "=" + string(decodeRow(value)) + " ")
 }
 
 func (r *run) get(key []byte) (value []byte) {
@@ -255,5 +255,5 @@ func (r *run) insertRow() {
 
 func (r *run) writeRow(row, group int) {
 	r.write(getIndexKey(r.call.Table, group, row), fmt.Appendf(nil, "%d#%d", row, r.call.Tag))
-	r.write(GetRowKey(r.call.Table, row), fmt.Appendf(nil, "%d#%d", group, r.call.Tag))
+	r.write(GetRowKey(r.call.Table, row), encodeRow(fmt.Sprintf("%d#%d", group, r.call.Tag)))
 }

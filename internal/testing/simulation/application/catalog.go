@@ -71,7 +71,11 @@ func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	mustUnmarshal(input.Arguments, &call)
 	call.User = parseNumber([]byte(input.Identity[UserClaim]))
 	f.Compute()
-	execution, err := Execute(call, f.catalogVersion, input.Snapshot)
+	snapshot, traced := input.Snapshot, &tracingSnapshot{Snapshot: input.Snapshot, recorder: input.Recorder}
+	if input.Recorder != nil {
+		snapshot = traced
+	}
+	execution, err := Execute(call, f.catalogVersion, snapshot)
 	f.Compute()
 	var outcome function.Outcome
 	if execution.HasReadClaim {
@@ -83,6 +87,8 @@ func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	outcome.Writes = execution.Writes
 	if encoded := mustMarshal(execution.Result); execution.Result.IsThrown {
 		outcome.Thrown = &function.Error{Code: errorcode.FunctionError, Message: "thrown", Data: encoded}
+	} else if input.Recorder != nil {
+		outcome.Value = traced.encodeResult(execution.Result)
 	} else {
 		outcome.Value = encoded
 	}
@@ -99,12 +105,16 @@ func (c Call) GetIdentity() function.Identity {
 }
 
 // DecodeResult converts a function's value or thrown error back to its Result.
-func DecodeResult(value []byte, thrown *function.Error) (result Result) {
+func DecodeResult(value []byte, thrown *function.Error) Result {
 	if thrown != nil {
 		value = thrown.Data
 	}
-	mustUnmarshal(value, &result)
-	return result
+	var decoded tracedResult
+	mustUnmarshal(value, &decoded)
+	for _, pair := range decoded.Pairs {
+		decoded.Output += pair[0] + "=" + pair[1] + " "
+	}
+	return decoded.Result
 }
 
 func mustMarshal(value any) []byte {
