@@ -41,6 +41,17 @@ Tests on the virtual clock found the first three rows, and benchmarks the rest.
 | `single` | 923 to 1,188; 38 to 89 | 625 to 678; 38 to 57 |
 | `claim` | 1,075 to 1,111; 29 to 41 | 744 to 846; 46 to 62 |
 
+Those runs preceded the last three fixes. Three more alternating runs followed them. Their second column also has [patching](patching.md) and the freshness lease:
+
+| | Eleven rules | Now |
+|---|---|---|
+| `repeated`: last delivery; bystander p99, in ms | 983, 876, 881; 123, 32, 29 | 1,375, 542, 478; **516**, 89, 79 |
+| `overload --scale 0.04 --factors 5` on 4 cores: commits/s | 3,052, 3,831, 3,459 | 4,400, 5,264, 4,881 |
+| `neighbor --neighbors slow-mutations` on 8 cores: bystander p99 in ms | 69, 40, 38 | 44, 28, 31 |
+
+One run missed the bound of 250 ms. Its cause is unknown; servers, storage and the generator shared 12 cores, and the herd left none idle.
+In the earlier runs, one row took 10,431 to 10,543 commits/s against 10,449 to 10,598, and four other neighbors had a p99 of at most 153 ms against 155.
+
 ## Cost
 
 - A herd under repeated writes uses every idle processor, where it used to pause.

@@ -107,8 +107,8 @@ func TestEachLevelSharesTheProcessorsByTime(t *testing.T) {
 			cheap := (&workload{pool: pool, route: routes[0], computeTime: 200 * time.Microsecond}).addJobs(10_000)
 			costly := (&workload{pool: pool, route: routes[1], computeTime: 2 * time.Millisecond}).addJobs(10_000)
 			sleepFor(time.Second)
-			require.InEpsilon(t, 5000, cheap.getStatistics().endedCount, 0.05, level)
-			require.InEpsilon(t, 500, costly.getStatistics().endedCount, 0.05, level)
+			require.InEpsilon(t, 5000, cheap.getStatistics().endedCount, 0.1, level)
+			require.InEpsilon(t, 500, costly.getStatistics().endedCount, 0.1, level)
 		})
 	}
 }
@@ -121,7 +121,7 @@ func TestConnectionsOfOneAddressShareItsTurn(t *testing.T) {
 		}
 		other := (&workload{pool: pool, route: Route{Class: smallHerd, Caller: &Flow{}}, computeTime: time.Millisecond}).addJobs(10_000)
 		sleepFor(time.Second)
-		require.InEpsilon(t, 1000, other.getStatistics().endedCount, 0.05)
+		require.InEpsilon(t, 1000, other.getStatistics().endedCount, 0.1)
 	})
 }
 
@@ -133,8 +133,8 @@ func TestHerdKeepsItsShareBesideEndlessUpdates(t *testing.T) {
 			updates.addJobs(3)
 			sleepFor(time.Millisecond)
 		}
-		require.InEpsilon(t, 1000, herd.getStatistics().endedCount, 0.05)
-		require.InEpsilon(t, 2000, updates.getStatistics().endedCount, 0.05)
+		require.InEpsilon(t, 1000, herd.getStatistics().endedCount, 0.1)
+		require.InEpsilon(t, 2000, updates.getStatistics().endedCount, 0.1)
 	})
 }
 

@@ -48,3 +48,37 @@ func TestRunQuery(t *testing.T) {
 	require.Contains(t, app.requireThrown("app:badArguments").Message, `cannot run "child:get": args`)
 	require.Contains(t, app.requireThrown("app:notAName").Message, `runQuery("module:export")`)
 }
+
+func TestResultOfASubqueryBehavesAsParsedJSON(t *testing.T) {
+	app := newTestApp(t, `
+		const texts = ['{"a":[1],"b":{"c":null},"d":null,"e":"é\\n","f":1e21,"then":2}', '{"1":2,"7":[],"b":3,"__proto__":{"x":1},"é\\u0000":4}',
+			'[{"a":[1]},3,[{"b":2}],{}]', '{"\\ud800":"\\udc00"}', '[{"a":"\\ud800"}]', '[1,2]', '[]', '"text"', 'null'];
+		const uses: ((result: any) => unknown)[] = [
+			(result) => result, (result) => [result, result], (result) => JSON.stringify(result), (result) => ({ ...result, z: 1 }),
+			(result) => Object.entries(result ?? {}), (result) => ({ a: result?.a, x: result?.x, one: result?.[1] }),
+			(result) => { const first = result?.[0] ?? result ?? {}; const copy = { a: first.a }; first.a?.push?.(2); return [result, copy]; },
+		];
+		export const child = query({ args: { index: v.number() }, handler: (_, { index }) => JSON.parse(texts[index]) });
+		async function useAll(getResult: (index: number) => any) {
+			const outputs = [];
+			for (const index of texts.keys()) for (const use of uses) outputs.push(use(await getResult(index)));
+			return outputs;
+		}
+		export const parsed = query(() => useAll((index) => JSON.parse(texts[index])));
+		export const nested = query((ctx) => useAll((index) => ctx.runQuery("app:child", { index })));
+		export const copied = query(async (ctx) => [await ctx.runQuery("app:child", { index: 0 }), uses[6](await ctx.runQuery("app:child", { index: 2 }))]);`)
+	require.Equal(t, app.requireValue("app:parsed", "{}"), app.requireValue("app:nested", "{}"))
+	require.JSONEq(t, `[{"a":[1],"b":{"c":null},"d":null,"e":"é\n","f":1e21,"then":2},[[{"a":[1,2]},3,[{"b":2}],{}],{"a":[1,2]}]]`, app.requireValue("app:copied", "{}"))
+}
+
+func TestMutationWritesTheResultOfASubquery(t *testing.T) {
+	app := newTestApp(t, `
+		export const draft = query(() => ({ id: "a", depot: "d", rate: 1.5, extra: { tags: ["x"] } }));
+		export const save = mutation(async (ctx) => {
+			await ctx.db.insert("loads", await ctx.runQuery("app:draft"));
+			await ctx.db.patch("loads", "a", { extra: await ctx.runQuery("app:draft") });
+			return ctx.db.get("loads", "a");
+		});`)
+	const fields = `"id":"a","depot":"d","rate":1.5`
+	require.JSONEq(t, `{`+fields+`,"extra":{`+fields+`,"extra":{"tags":["x"]}}}`, app.requireValue("app:save", "{}"))
+}

@@ -23,6 +23,7 @@ type fieldTrace struct {
 	isEncodingResult bool
 }
 
+// lazyField is a column of a row or, if row is 0, a member of the result of a subquery, whose JSON is stored as a Composite.
 type lazyField struct {
 	stored   value.Value
 	row      patch.RowID
@@ -75,7 +76,11 @@ func (i *instance) LoadValue(id quickjs.LazyID) (quickjs.Value, error) {
 
 // AppendCopy implements quickjs.LazySource.
 func (i *instance) AppendCopy(buffer []byte, id quickjs.LazyID) ([]byte, bool) {
-	stored := &i.trace.fields[id-1].stored
+	field := &i.trace.fields[id-1]
+	stored := &field.stored
+	if field.row == 0 && i.trace.isEncodingResult && field.object.Kind() != quickjs.KindObject {
+		return append(buffer, stored.Text...), true
+	}
 	if stored.Kind == value.Composite || !i.trace.isEncodingResult {
 		return buffer, false
 	}
