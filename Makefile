@@ -30,8 +30,10 @@ test-quick:
 
 # The models and the simulation have no data races to find: they order all their tasks. The skipped tests count
 # allocations, or need much of a timeout for TypeScript, which is about 30 times slower under the detector.
+# SERIAL_JAVASCRIPT are long comparisons that use one VM at a time, on one goroutine; test-go runs them.
 # Reports go to files, since tests kill the nodes that they start.
-test-race: SKIPPED := DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
+SERIAL_JAVASCRIPT := Match(es)?Node|TestGeneratedPatches|TestBundleStoresALibraryOnce|TestLoopsThatKeepNothing
+test-race: SKIPPED := $(SERIAL_JAVASCRIPT)|DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
 test-race: node_modules/.package-lock.json
 	rm -rf bin/races && mkdir -p bin/races
 	GORACE="log_path=$(CURDIR)/bin/races/report" go test -race -count 1 -timeout 30m -skip '$(SKIPPED)' \

@@ -111,15 +111,19 @@ func TestPreviousVersionServesWhileASlowBundleLoads(t *testing.T) {
 	require.EqualValues(t, 2, loadCount.Load())
 }
 
-func TestCompressedBundleWaitsForTheClusterVersion(t *testing.T) {
-	c, directory := newCluster(t), t.TempDir()
-	source := `import { defineSchema } from "readset/server"; export default defineSchema({}); export const text = "` + string(bytes.Repeat([]byte("x"), 5<<20)) + `";`
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "schema.ts"), []byte(source), 0o600))
-	bundle, err := typescript.Build(directory)
-	require.NoError(t, err)
+// versionedCode stands for a compressed bundle.
+type versionedCode struct{ catalog.Code }
+
+func (versionedCode) GetMinClusterVersion() clusterversion.Version { return clusterversion.Versioned }
+
+func TestBundleWaitsForItsClusterVersion(t *testing.T) {
+	c := newCluster(t)
 	c.store.SetClusterVersion(clusterversion.Initial)
-	node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, slog.Default()) }})
-	require.ErrorContains(t, c.deploy(node, string(bundle)), "finish the upgrade")
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		code, err := loadBundle(bundle)
+		return versionedCode{code}, err
+	}})
+	require.ErrorContains(t, c.deploy(node, "plain"), "finish the upgrade")
 	c.store.SetClusterVersion(clusterversion.Versioned)
-	require.NoError(t, c.deploy(node, string(bundle)))
+	require.NoError(t, c.deploy(node, "plain"))
 }

@@ -15,6 +15,8 @@ type Error struct {
 	Detail  string // cause and stack, for the log and the admin only
 	// IsApplicationError marks a thrown error whose Message and Data the app has chosen.
 	IsApplicationError bool
+	// IsUnsupported marks the use of something that the TypeScript runtime lacks. A TypeScript parent of the function cannot catch it either.
+	IsUnsupported bool
 }
 
 // NewError returns an Error with a formatted message.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/clusterversion"
 )
 
 func TestModuleDiscovery(t *testing.T) {
@@ -51,7 +53,9 @@ func TestBrokenAppsAreRefusedWithAPosition(t *testing.T) {
 		"export const bytes = new ArrayBuffer(1e9)":                         `module "app": memory limit exceeded`,
 	} {
 		limits := defaultLimits
-		limits.RunTime = 500 * time.Millisecond
+		if source == "for (;;) {}" {
+			limits.RunTime = 500 * time.Millisecond
+		}
 		_, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + source}), limits)
 		require.Error(t, err, source)
 		assert.Regexp(t, expected, err.Error())
@@ -107,4 +111,5 @@ func TestBundleStoresALibraryOnce(t *testing.T) {
 	app, err := loadBundle(t, encodedBundle, defaultLimits)
 	require.NoError(t, err)
 	require.Equal(t, `"last24"`, app.requireValue("m24:get", "{}"))
+	require.Equal(t, clusterversion.Versioned, app.program.(*program).code.GetMinClusterVersion())
 }

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("TZ", "JST-9"); err != nil {
 		panic(err)
 	}
+	defaultLimits.RunTime = time.Hour // the tests of this limit set their own
 	os.Exit(m.Run())
 }
 

@@ -50,14 +50,12 @@ func TestLibrariesMatchNodeOrNameTheCause(t *testing.T) {
 	require.NoError(t, err)
 	files, _ := filepath.Glob(filepath.Join(directory, "*.js"))
 	require.NotEmpty(t, files)
-	limits := defaultLimits
-	limits.RunTime *= 100 // for the race detector
 	for _, file := range files {
 		library := strings.TrimSuffix(filepath.Base(file), ".js")
 		t.Run(library, func(t *testing.T) {
 			app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + fmt.Sprintf(`import uses from %q;
 				const definition = { args: { name: v.string() }, handler: (_, { name }) => uses[name]() };
-				export const inQuery = query(definition), inMutation = mutation(definition);`, file)}), limits)
+				export const inQuery = query(definition), inMutation = mutation(definition);`, file)}), defaultLimits)
 			require.NoError(t, err)
 			for name, expected := range runLibraryInNode(t, file) {
 				for _, export := range []string{"inQuery", "inMutation"} {

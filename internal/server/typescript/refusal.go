@@ -26,6 +26,7 @@ var unsupportedGlobals = strings.Fields(`
 
 // refuse returns the error with which a host function ends the run. It adds the current stack to cause.
 func (i *instance) refuse(cause *function.Error) error {
+	cause.IsUnsupported = true
 	if exception, hasStack := errors.AsType[*quickjs.Exception](i.toException(cause, nil)); hasStack {
 		cause.Detail = i.describeException(exception).Detail
 	}

@@ -58,6 +58,12 @@ func TestUnsupportedAPIsFailTheRunByName(t *testing.T) {
 	}
 }
 
+func TestParentCannotCatchWhatFailsItsSubquery(t *testing.T) {
+	app := newTestApp(t, `export const child = query(() => Date.now());
+		export const parent = query((ctx) => ctx.runQuery("app:child").catch(() => "caught"));`)
+	assert.Contains(t, app.requireThrown("app:parent").Message, "a query cannot use the current time")
+}
+
 func TestFeatureTestsDoNotFailTheRun(t *testing.T) {
 	require.Equal(t, `["undefined",false,true,1,"ReferenceError",2]`, evaluateQuery(t, `
 		const results = [typeof fetch, "fetch" in globalThis, self.setTimeout === undefined, ((process) => process)(1)];

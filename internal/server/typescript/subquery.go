@@ -27,7 +27,11 @@ func (i *instance) runQuery(arguments []quickjs.Value) (quickjs.Value, error) {
 		return quickjs.Undefined, err
 	}
 	result, err := i.session.RunQuery(i.function.program, name, text)
-	if thrown, isThrown := errors.AsType[*function.Error](err); isThrown && thrown.IsApplicationError {
+	thrown, isThrown := errors.AsType[*function.Error](err)
+	if isThrown && thrown.IsUnsupported {
+		return quickjs.Undefined, &refusal{thrown}
+	}
+	if isThrown && thrown.IsApplicationError {
 		return quickjs.Undefined, i.rethrowApplicationError(thrown)
 	}
 	if err != nil {

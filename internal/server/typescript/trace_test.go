@@ -98,9 +98,7 @@ func newTracedApp(t *testing.T, sources ...string) *tracedApp {
 	for index, source := range sources {
 		fmt.Fprintf(&module, "export const q%d = query(%s);\n", index, source)
 	}
-	limits := defaultLimits
-	limits.RunTime *= 100 // for the race detector
-	loaded, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": tracedSchema, "app.ts": testImports + module.String(), "rows.ts": testImports + tracedWriter}), limits)
+	loaded, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": tracedSchema, "app.ts": testImports + module.String(), "rows.ts": testImports + tracedWriter}), defaultLimits)
 	require.NoError(t, err)
 	app := &tracedApp{testApp: loaded}
 	for index, source := range sources {
