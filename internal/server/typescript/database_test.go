@@ -293,7 +293,7 @@ func TestLoopsThatKeepNothingRunInBoundedMemory(t *testing.T) {
 		source += `export const ` + name + ` = query(async ({ db }) => { const rows = db.query("loads"); let sum = 0; ` + loop + ` return sum; });`
 	}
 	limits := defaultLimits
-	limits.MemoryBytes = 4<<20
+	limits.MemoryBytes = 4 << 20
 	app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": source}), limits)
 	require.NoError(t, err)
 	for start := 0; start < rowCount; start += 100 {

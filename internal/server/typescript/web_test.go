@@ -124,7 +124,7 @@ func TestLoadingAWebGlobalRunsNoJobsAndLastsOneRun(t *testing.T) {
 
 func TestWebGlobalsReuseTheMemoryOfTheirResults(t *testing.T) {
 	limits := defaultLimits
-	limits.MemoryBytes = 2<<20
+	limits.MemoryBytes = 2 << 20
 	app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + `export const run = query(() => {
 		let text = "é".repeat(5000);
 		for (let n = 0; n < 300; n++) text = new TextDecoder().decode(new TextEncoder().encode(atob(btoa(text))));
