@@ -55,6 +55,8 @@ Turns alone fixed the jobs. I expected them to fix the writers too, but discarde
 
 The spread of the second row was a cascade that sustained itself. A transaction that conflicted released its reservation, the next got the row, and the first returned as the oldest and aborted it.
 
+Fast writers are unaffected. At 10,500 commits a second on one row, on 16 quiet cores, the answer p99 of three alternating runs was 37, 26 and 22 ms before this and the state machine, and 26, 21 and 21 ms after.
+
 **Costs.** One map lookup for each mutation. A wrong prediction, as for a function that draws its keys at random, makes a call wait behind one that it does not conflict with.
 A turn holds up the later writers of any of its keys, for at most 500 ms and two runs.
 
