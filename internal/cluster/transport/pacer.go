@@ -10,6 +10,9 @@ const (
 	// minPacingInterval is the resolution of the runtime's timers.
 	minPacingInterval = time.Millisecond
 	maxPacingInterval = 10 * time.Millisecond
+	// maxPacingRoundTripCount bounds the interval by the base round trip. The queue of a fast link is the peers' wait for a
+	// processor, which pacing only adds to, so a link with a base below 250 µs is never paced.
+	maxPacingRoundTripCount = 4
 	// The base round trip rises by this fraction of the time that passes, so that a longer route is not taken for a queue.
 	baseDriftDivisor = 10_000
 	// maxEchoDelay bounds the error that the drift between two clocks adds to a round trip. One that is too short lowers the base.
@@ -69,6 +72,6 @@ func (p *pacer) recordArrival(peerClock, echo uint32, now time.Duration) {
 		p.base = roundTrip
 	}
 	// One pause of either process must not pace the writes that follow it.
-	sample := min(roundTrip-p.base, 2*p.queueDelay+minPacingInterval, maxPacingInterval)
+	sample := min(roundTrip-p.base, 2*p.queueDelay+minPacingInterval, maxPacingInterval, maxPacingRoundTripCount*p.base)
 	p.queueDelay, p.sampleTime = p.queueDelay+(sample-p.queueDelay)/8, now
 }

@@ -47,6 +47,14 @@ func TestWritesAreSpacedByTheQueueDelayAlone(t *testing.T) {
 	require.Zero(t, link.exchange(1000, 84*time.Millisecond), "a longer route")
 }
 
+func TestIntervalIsBoundedByTheBaseRoundTrip(t *testing.T) {
+	for base, expected := range map[time.Duration]time.Duration{60 * time.Microsecond: 0, 2 * time.Millisecond: 8 * time.Millisecond} {
+		link := newPacedLink()
+		link.exchange(50, base)
+		require.InDelta(t, expected, link.exchange(30, 20*time.Millisecond), float64(expected/8), "base %v", base)
+	}
+}
+
 func TestClockDriftDuringAnIdlePeriodPacesNoWrite(t *testing.T) {
 	const roundTrip, idleTime, drift = 3 * time.Millisecond, time.Minute, 3 * time.Millisecond
 	link := newPacedLink()
