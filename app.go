@@ -78,6 +78,9 @@ func (a *App) Build() (*catalog.GoApp, error) {
 		err = built.definition.Verify()
 	}
 	if err == nil {
+		err = built.verifyRequestHomes()
+	}
+	if err == nil {
 		built.recurrenceSet, err = recurrence.NewSet(a.recurrences, a.findMutationValidator)
 	}
 	if err == nil && built.version == "" {
@@ -147,6 +150,7 @@ func (b *builtApp) Bind(tables *schema.Schema) (function.Program, error) {
 	for name, declaration := range b.functions {
 		bound.functions[name] = &boundFunction{
 			functionDeclaration: declaration,
+			homeRule:            tables.BindRequestHome(declaration.home),
 			program:             bound,
 			recurrences:         b.recurrenceSet[name],
 			version:             xxhash.Sum64(fmt.Appendf(nil, "%q %q %d", b.version, name, tables.Hash)),

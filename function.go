@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"runtime/debug"
 
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
@@ -29,8 +30,14 @@ func InternalQuery[Arguments, Result any](app *App, name string, handler func(*Q
 
 // Mutation declares a transaction that clients can call. If handler returns an error, none of its
 // writes take effect. It runs again after a conflict, so it must have no other side effects.
-func Mutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error)) {
+func Mutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error), options ...MutationOption) {
 	declareFunction(app, name, function.Mutation, false, handler)
+	for _, option := range options {
+		if app.functions[name].home != nil {
+			app.recordFailure("function", name, errors.New("it has more than one RequestHome"))
+		}
+		app.functions[name].home = option.home
+	}
 }
 
 // InternalMutation declares a mutation that only the admin and the scheduler can call.
@@ -56,6 +63,7 @@ type functionDeclaration struct {
 	kind       function.Kind
 	isInternal bool
 	arguments  *schema.Validator
+	home       *schema.RequestHome // or nil
 	// legacyArguments implements function.LegacyArgumentChecker.
 	legacyArguments *schema.Validator
 	// invoke appends the JSON result to dst.
@@ -116,6 +124,7 @@ type boundFunction struct {
 	program     *program
 	version     uint64
 	recurrences []recurrence.Declaration
+	homeRule    *protocol.HomeRule
 }
 
 func (f *boundFunction) Kind() function.Kind { return f.kind }
@@ -123,6 +132,8 @@ func (f *boundFunction) IsInternal() bool    { return f.isInternal }
 func (f *boundFunction) Version() uint64     { return f.version }
 
 func (f *boundFunction) GetArgumentValidator() *schema.Validator { return f.arguments }
+
+func (f *boundFunction) GetHomeRule() *protocol.HomeRule { return f.homeRule }
 
 func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	return f.arguments.CanonicalizeArguments(arguments)

@@ -81,6 +81,7 @@ type Client struct {
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request
+	homeRules       protocol.HomeRules // as the current server has published them
 }
 
 // New returns a Client that connects in the background. Its methods work at once: requests wait

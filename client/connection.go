@@ -205,6 +205,8 @@ func (c *connection) HandleLine(line []byte) error {
 		if c.scheduleFailback(); response.Type == protocol.TypeHello {
 			c.client.reportConnectionChange(c.server.url, nil)
 		}
+	case response.Type == protocol.TypeHomes:
+		c.client.setHomeRules(response.Homes)
 	case response.Type == protocol.TypeAuthenticated:
 		c.recordTokenLifetime(time.Duration(response.ExpiresInMillis) * time.Millisecond)
 	case response.Type == protocol.TypeDrain:

@@ -105,6 +105,7 @@ func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocke
 		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
 		probeNextServer:   current.probeNextServer,
 	}
+	c.setHomeRules(dialed.hello.Homes)
 	c.attachConnection(current, token)
 	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), &current.watchdog), ws.StateClientSide, maxResponseBytes, current)
 	err = c.detachConnection(current, err)

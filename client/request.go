@@ -31,6 +31,7 @@ type request struct {
 	onDone       func(Result, error)
 	stopWatching func() bool
 	isInFlight   bool
+	needsHome    bool      // its id is generated, and has not been sent
 	hasCallerID  bool      // the caller chose line.RequestID, so another call may commit it
 	isRefused    bool      // retryRequest has yet to decide on another attempt
 	isInDoubt    bool      // an earlier attempt may have committed
@@ -96,7 +97,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 		return pending.describeAbort(protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests)))
 	}
 	if line.Type == protocol.TypeMutation && line.RequestID == "" {
-		line.RequestID = protocol.NewRequestID()
+		line.RequestID, pending.needsHome = protocol.NewRequestID(), true
 	}
 	c.lastID++
 	line.ID = c.lastID
@@ -115,9 +116,18 @@ func (c *Client) sendRequest(pending *request) {
 	case *pending.identity != *c.identity:
 		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
 	default:
+		if pending.needsHome {
+			pending.line.RequestID, pending.needsHome = c.homeRules.AddHome(pending.line.RequestID, pending.line.Call), false
+		}
 		pending.isInFlight = true
 		current.enqueue(len(current.output), outputItem{payload: encodeLine(&pending.line), request: pending})
 	}
+}
+
+func (c *Client) setHomeRules(rules protocol.HomeRules) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.homeRules = rules
 }
 
 // removeRequest reports whether the caller, who holds the mutex, is the one to call onDone.

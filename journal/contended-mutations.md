@@ -60,4 +60,6 @@ Fast writers are unaffected. At 10,500 commits a second on one row, on 16 quiet 
 **Costs.** One map lookup for each mutation. A wrong prediction, as for a function that draws its keys at random, makes a call wait behind one that it does not conflict with.
 A turn holds up the later writers of any of its keys, for at most 500 ms and two runs.
 
+Calls with distinct arguments count as equal if the contended row is the [home](request-records.md#homes) of their requests.
+
 **Not built.** Learning which arguments select the row, from the calls that collided. With an indirect key, it would capture bystanders.

@@ -49,3 +49,29 @@ That field was new, and so 0 in the description that a store of version 1 had sa
 until a leader of the system region announces one, and 0 means "never had version 1". A retry in that interval ran a second time.
 `TestReleaseRetryFindsARecordInItsHomeRegion` failed on it once, on a busy machine. The first boot of a store now saves the
 bound as unknown, and `TestReleaseClusterInfoRulesOutNoRecord` asks a node that has no leader.
+
+## Homes
+
+With large regions, the second participant was the largest remaining cost of a commit. The id is now `UUID.HOME`, where the home is a key prefix that the client computes once,
+from a rule that the function declares and servers publish. This closes the holes of options 1 and 4: no deploy can change an id, and the hash covers the home, so one UUID with three
+homes is three requests by definition. The rule reads the arguments, so it also works on shared connections.
+
+On 12 storage nodes with 80 regions for each district, 95.6% of the dispatch commits have one participant (one run, scale 0.01). Without homes, on 3 nodes, under 1% had.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| Rules in the `hello`, and again before a reply if they have changed | Only in replies | A driver sends one checkpoint in 7 s, so the first of each connection matters |
+| The client encodes the key | The id carries JSON values, which servers encode | A client's error then costs only time, and no server version can move a record |
+| The app declares the rule | Servers learn it | The id would expose arguments that the app did not choose. Learning can be added without a change of the protocol |
+
+The model (`internal/testing/model/home`, 68,676 states) needs 13 rules. Two concern the upgrade, since a store of the previous release reports no homes to a backup:
+a server must refuse homes below the cluster version, and so must a restore.
+
+The sweep assumed 256 routing keys in regions that are always written. Homes broke that in three ways:
+
+- A range deletion for each of millions of homes would slow all reads, so up to 256 records of a home get point deletions, in bounded steps.
+- A bucket without further writes was never swept again. Each now stores its latest request time, and is swept when that has expired.
+- The floor stayed behind the region's own latest request. With keys in time order, every region would have kept its records for ever. It now follows the store's latest request.
+
+**Costs.** Up to 129 more bytes in each id, and 64 in each record's key. A sweep and a backup seek once for each home. A commit with one participant whose leader fails has an unknown
+outcome until a retry finds its record, where two participants could be asked. The change deleted nothing.

@@ -76,3 +76,19 @@ request is in doubt as soon as its path fails or another term is announced, and 
 The one timeout that remains, 500 ms for a prepare with no sign of failure, was fixed at first. Reading the code again
 showed that a leader slower than that would make every outcome unknown, and get each transaction twice when it can least
 afford it. It now doubles per node on expiry, and shrinks with fast answers.
+
+## The pacer's bound
+
+On loopback, about half of storage's time in socket writes was in writes that the pacer had delayed. Its round trips include the peers' wait for a processor, so it took
+busy cores for a congested network, and added up to 10 ms to each hop of a commit.
+
+Its interval is now at most four base round trips. Below a base of 250 µs, that is less than the shortest interval, so nothing is paced. `dispatch --scale 0.05 --server-cpus 0-3`
+on a machine that ran nothing else, in alternating runs of 8 s, during which the host became faster:
+
+| Claim p50 / p99, ms | First pair | Second | Third |
+|---|---|---|---|
+| Before | 76 / 202 | 45 / 230 | 29 / 83 |
+| Bounded | 39 / 94 | 35 / 113 | 22 / 61 |
+
+Storage used 1.55 to 1.61 cores before, and 1.59 to 1.63 after. Removing the pacer would lose [its gain on separate machines](commit-path.md). At their 2 ms, the interval
+can still reach 8 ms, which a unit test checks; no run on separate machines has repeated that gain.

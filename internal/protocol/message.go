@@ -48,6 +48,7 @@ const (
 	TypeHeartbeat     = "heartbeat"
 	TypeDrain         = "drain"
 	TypeServers       = "servers"
+	TypeHomes         = "homes"
 	TypeProbe         = "probe"
 	TypeMove          = "move"
 )
@@ -93,6 +94,7 @@ type Response struct {
 	DelayMillis             int64           `json:"delayMs,omitempty"`
 	IsAvoided               bool            `json:"avoid,omitempty"`
 	ServerURLs              []string        `json:"servers,omitempty"`
+	Homes                   HomeRules       `json:"homes,omitempty"`
 	MaxDelayMillis          int64           `json:"maxDelayMs,omitempty"`
 	ExpiresInMillis         int64           `json:"expiresInMs,omitempty"`
 	IsEnded                 bool            `json:"ended,omitempty"`

@@ -2,6 +2,9 @@ package protocol
 
 import (
 	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -13,4 +16,21 @@ func NewRequestID() string {
 	id := uuid.Must(uuid.NewV7())
 	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli())<<16))
 	return id.String()
+}
+
+// ParseRequestID splits a request id into its UUIDv7 and its home, which is nil for a plain UUID.
+func ParseRequestID(text string) (id uuid.UUID, home []byte, err error) {
+	idText, homeText, hasHome := strings.Cut(text, ".")
+	id, err = uuid.Parse(idText)
+	if err != nil || id.Version() != 7 {
+		return uuid.Nil, nil, fmt.Errorf("requestId must be a UUIDv7, got %.64q", text)
+	}
+	if !hasHome {
+		return id, nil, nil
+	}
+	home, err = hex.DecodeString(homeText)
+	if err != nil || len(home) == 0 || len(home) > MaxHomeBytes {
+		return uuid.Nil, nil, fmt.Errorf("the home after the dot in requestId must be 1 to %d bytes in hexadecimal, got %.64q", MaxHomeBytes, homeText)
+	}
+	return id, home, nil
 }

@@ -36,4 +36,4 @@ also joins no queue, and a group takes no further member.
 
 Permits that do not expire would let a hot key or a lost region keep out all other mutations, so a server has to learn a mutation's keys before its first run.
 [Predictions](../contended-mutations.md#turns-and-predictions) do that for equal calls, which now keep 59 to 61 of 62 commits a second in a model of the shared core in virtual time.
-Calls with distinct arguments still collapse: `TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput`. With processors of their own, the same servers kept 60 of 61.
+Calls with distinct arguments and no home still collapse: `TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput`. With processors of their own, the same servers kept 60 of 61.

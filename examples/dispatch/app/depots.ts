@@ -24,6 +24,7 @@ export const depotQueue = query({
 /** Adds a driver to a depot's queue. Returns false if the driver already waits at any depot. */
 export const joinQueue = mutation({
   args: queueEntry,
+  requestHome: { table: "queueEntries", args: ["driver"] },
   handler: async (ctx, entry) => {
     if ((await ctx.db.get("queueEntries", entry.driver)) !== null) return false;
     await ctx.db.insert("queueEntries", entry);
@@ -34,6 +35,7 @@ export const joinQueue = mutation({
 /** Removes a driver from the queue. Returns false if the driver was not waiting. */
 export const leaveQueue = mutation({
   args: { driver: v.string() },
+  requestHome: { table: "queueEntries", args: ["driver"] },
   handler: async (ctx, { driver }) => {
     if ((await ctx.db.get("queueEntries", driver)) === null) return false;
     await ctx.db.delete("queueEntries", driver);
@@ -44,6 +46,7 @@ export const leaveQueue = mutation({
 /** Sets the notice on a depot's load board and returns the previous one. */
 export const setNotice = mutation({
   args: { depot: v.string(), notice: v.string() },
+  requestHome: { table: "depots", args: ["depot"] },
   handler: async (ctx, { depot: id, notice }) => {
     const depot = requireRow(await ctx.db.get("depots", id), "depots", id);
     await ctx.db.patch("depots", id, { notice });

@@ -19,6 +19,7 @@ export const fleetRoster = query({
 /** Sets a truck's status and returns how many times it has been set. */
 export const setStatus = mutation({
   args: { truck: v.string(), status: v.string() },
+  requestHome: { table: "trucks", args: ["truck"] },
   handler: async (ctx, { truck: id, status }) => {
     const truck = requireRow(await ctx.db.get("trucks", id), "trucks", id);
     const statusChangeCount = truck.statusChangeCount + 1;

@@ -59,6 +59,7 @@ export const driverOffers = query({
 /** Books an open load for a truck that is free from the load's pickup to its delivery. */
 export const claimLoad = mutation({
   args: { load: v.string(), truck: v.string() },
+  requestHome: { table: "loads", args: ["load"] },
   handler: async (ctx, { load: id, truck }): Promise<"claimed" | "unavailable" | "truck_booked"> => {
     const load = await ctx.db.get("loads", id);
     if (load?.state !== "open") return "unavailable";
@@ -83,6 +84,7 @@ export const claimLoad = mutation({
 /** Opens a load. Posting an existing id replaces that load and releases its booking. */
 export const postLoad = mutation({
   args: posting,
+  requestHome: { table: "loads", args: ["id"] },
   handler: async (ctx, fields) => {
     const previous = await ctx.db.get("loads", fields.id);
     const load = { ...fields, state: "open" };

@@ -39,6 +39,7 @@ export const routeView = query({
 /** Stores a GPS reading. */
 export const recordCheckpoint = mutation({
   args: checkpoint,
+  requestHome: { table: "checkpoints", args: ["truck"] },
   handler: async (ctx, row) => {
     await ctx.db.insert("checkpoints", row);
     return null;
@@ -48,6 +49,7 @@ export const recordCheckpoint = mutation({
 /** Deletes a truck's oldest checkpoints that were recorded before `before`, and returns their count. */
 export const pruneCheckpoints = mutation({
   args: { truck: v.string(), before: v.number() },
+  requestHome: { table: "checkpoints", args: ["truck"] },
   handler: async (ctx, { truck, before }) => {
     const expired = await ctx.db
       .query("checkpoints")

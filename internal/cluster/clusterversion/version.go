@@ -24,6 +24,8 @@ const (
 	IndexKinds
 	// Relays lets storage nodes merge timestamp requests, and serve copies of the intent log.
 	Relays
+	// RequestHomes adds request ids with a home, whose records are stored beside rows.
+	RequestHomes
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -156,19 +156,31 @@ type Request struct {
 	Hash       [16]byte // of the caller's identity and the request id
 	TimeMillis uint64   // the request id's own time, by which the record expires
 	Reply      []byte   // returned to later attempts
+	// Home is a part of the request id, which Hash covers, or nil. It satisfies IsRequestHome.
+	Home []byte
 	// RestoredTimestamp, if not 0, is recorded as the request's commit timestamp.
 	RestoredTimestamp Timestamp
 }
 
-// RequestRecordSpan contains the keys at which requests are recorded.
+// RequestRecordSpan contains the keys at which requests without a home are recorded.
 var RequestRecordSpan = Span{Start: []byte{RequestPrefix}, End: []byte{RequestPrefix + 1}}
 
 // GetRoutingKey returns the key at which the request is recorded, which depends on nothing but its id and its caller.
-func (r *Request) GetRoutingKey() []byte { return []byte{RequestPrefix, r.Hash[0]} }
+func (r *Request) GetRoutingKey() []byte {
+	if len(r.Home) > 0 {
+		return r.Home
+	}
+	return []byte{RequestPrefix, r.Hash[0]}
+}
+
+// IsRequestHome reports whether key can be the home of a request. Its record is stored with the region of key, but apart from the
+// rows, so no row or table need exist there.
+func IsRequestHome(key []byte) bool { return len(key) > 0 && key[0] == TablePrefix }
 
 // CommittedRequest is the record of a request.
 type CommittedRequest struct {
 	Hash       [16]byte
+	Home       []byte // set only in the records that a backup reads
 	TimeMillis uint64
 	Timestamp  Timestamp
 	Reply      []byte

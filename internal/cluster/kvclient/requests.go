@@ -39,7 +39,7 @@ func (c *committer) mayBeLegacy(requests []kv.Request) bool {
 	if c.router.info != nil {
 		maxMillis = min(maxMillis, c.router.info.MaxLegacyRequestMillis)
 	}
-	return maxMillis != 0 && slices.ContainsFunc(requests, func(request kv.Request) bool { return request.TimeMillis <= maxMillis })
+	return maxMillis != 0 && slices.ContainsFunc(requests, func(request kv.Request) bool { return request.TimeMillis <= maxMillis && request.Home == nil })
 }
 
 // findLegacyRequests returns no error and no duplicate if the regions have none of the requests. Version 1 no longer runs,
@@ -75,7 +75,7 @@ func (a *attempt) findLegacyRequests(requests []kv.Request) (kv.CommitResult, er
 
 func appendCommittedRequests(converted []kv.CommittedRequest, requests []*wire.CommittedRequest) []kv.CommittedRequest {
 	for _, request := range requests {
-		committed := kv.CommittedRequest{TimeMillis: request.TimeMillis, Timestamp: request.Timestamp, Reply: request.Reply}
+		committed := kv.CommittedRequest{Home: request.Home, TimeMillis: request.TimeMillis, Timestamp: request.Timestamp, Reply: request.Reply}
 		copy(committed.Hash[:], request.Hash)
 		converted = append(converted, committed)
 	}

@@ -417,8 +417,8 @@ func (x *Participant) GetStoreId() uint64 {
 	return 0
 }
 
-// RequestRecord is stored with the region that contains routing_key, which is {kv.RequestPrefix, hash[0]}. Format
-// version 1 also stored records at the start keys of regions.
+// RequestRecord is stored with the region that contains routing_key, which is the request's home, or else
+// {kv.RequestPrefix, hash[0]}. Format version 1 also stored records at the start keys of regions.
 type RequestRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RoutingKey        []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
@@ -851,6 +851,7 @@ type CommittedRequest struct {
 	TimeMillis    uint64                 `protobuf:"varint,2,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
 	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Reply         []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	Home          []byte                 `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"` // only in Requests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +910,13 @@ func (x *CommittedRequest) GetTimestamp() uint64 {
 func (x *CommittedRequest) GetReply() []byte {
 	if x != nil {
 		return x.Reply
+	}
+	return nil
+}
+
+func (x *CommittedRequest) GetHome() []byte {
+	if x != nil {
+		return x.Home
 	}
 	return nil
 }
@@ -1532,13 +1540,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\aABORTED\x10\x03\x12\r\n" +
 	"\tDUPLICATE\x10\x04\x12\v\n" +
 	"\aTOO_OLD\x10\x05\x12\r\n" +
-	"\tRECEIVING\x10\x06\"{\n" +
+	"\tRECEIVING\x10\x06\"\x8f\x01\n" +
 	"\x10CommittedRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vtime_millis\x18\x02 \x01(\x04R\n" +
 	"timeMillis\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05reply\x18\x04 \x01(\fR\x05reply\"\xfd\x01\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x12\n" +
+	"\x04home\x18\x05 \x01(\fR\x04home\"\xfd\x01\n" +
 	"\aReserve\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12-\n" +
 	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12\x14\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/patch"
 )
 
@@ -93,6 +94,18 @@ type LegacyArgumentChecker interface {
 type Program interface {
 	// FindFunction returns the function named "module:export", or an *Error.
 	FindFunction(name string) (Function, error)
+}
+
+// HomeRuleOwner is a Function that may declare where the records of its requests are stored.
+type HomeRuleOwner interface {
+	// GetHomeRule returns nil if the function declares no home.
+	GetHomeRule() *protocol.HomeRule
+}
+
+// HomeRuleLister is a Program whose functions may be HomeRuleOwners.
+type HomeRuleLister interface {
+	// ListHomeRules returns the rules of the public mutations.
+	ListHomeRules() protocol.HomeRules
 }
 
 // Catalog loads programs. It is safe for concurrent use.

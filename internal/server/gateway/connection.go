@@ -34,6 +34,7 @@ type connection struct {
 	subscriptions map[uint64]*subscription
 	sequences     *sequences // nil until a mutation has a sequence number
 	sentURLs      *[]string  // the Gateway.advertisedURLs that the client has
+	sentHomes     *protocol.HomeRules
 	// See suspendSubscriptions and markAwaitingStale.
 	isSuspended, hasIdentityTimer bool
 	// probeDelay is the server's delay when it sent the probe line that has no answer yet, or 0.
@@ -113,6 +114,7 @@ func (c *connection) open(stream net.Conn) error {
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
 		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: c.lease.scaleTimeout(g.timeouts.Heartbeat).Milliseconds(),
+		Homes:       c.takeHomeRules(),
 		DelayMillis: g.shedder.getReportedDelay().Milliseconds(), IsAvoided: g.shedder.isAvoided(g.getTime()), ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()
@@ -278,8 +280,21 @@ func (c *connection) runRequest(request *protocol.Request, principal auth.Princi
 	})
 }
 
+// takeHomeRules returns nil if the client has the current rules. The caller holds the mutex.
+func (c *connection) takeHomeRules() protocol.HomeRules {
+	current := c.gateway.config.Executor.GetHomeRules()
+	if current == c.sentHomes {
+		return nil
+	}
+	c.sentHomes = current
+	return *current
+}
+
 func (c *connection) replyAndUnlock(request *protocol.Request, response protocol.Response, charge budget.Charge) {
 	c.releaseRequest(charge)
+	if rules := c.takeHomeRules(); rules != nil {
+		c.queueResponse(&protocol.Response{Type: protocol.TypeHomes, Homes: rules})
+	}
 	c.queueResponse(&response)
 	if request.Sequence == nil {
 		c.queueFlushAndUnlock(promptly)

@@ -195,6 +195,9 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 		isGenerated := body.RequestID == nil
 		if isGenerated {
 			body.RequestID = new(protocol.NewRequestID())
+			if rules := g.config.Executor.GetHomeRules(); rules != nil {
+				*body.RequestID = rules.AddHome(*body.RequestID, body.Call)
+			}
 			writer.Header().Set(requestIDHeader, *body.RequestID)
 		}
 		return &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID, IsRequestIDGenerated: isGenerated}

@@ -29,7 +29,7 @@ const (
 	// the other connections to another worker.
 	maxSmallLineBytes = 32 << 10
 	// maxIdentifierBytes exceeds the length of every valid request id and hash.
-	maxIdentifierBytes = 64
+	maxIdentifierBytes = 64 + 2*protocol.MaxHomeBytes
 )
 
 // getCallerKey names an anonymous caller by its IPv4 address or its IPv6 network.

@@ -159,7 +159,7 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		go func() { finish(g.runQuery(newQueryRequest(request.Call, principal, flow), memory)) }()
 		return
 	}
-	requestID, failure := parseRequestID(request.RequestID)
+	requestID, home, failure := parseRequestID(request.RequestID)
 	if failure != nil {
 		finish(mutation.Reply{}, failure)
 		return
@@ -170,6 +170,7 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		Identity:      principal.Identity,
 		IsAdmin:       principal.IsAdmin,
 		ID:            requestID,
+		Home:          home,
 		IsIDGenerated: request.IsRequestIDGenerated,
 		Flow:          flow,
 	}, g.timeouts.Request, finish)
@@ -209,14 +210,14 @@ func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mu
 
 // parseRequestID refuses an id that is older than any clock error explains. Storage alone decides
 // whether a younger one has expired, but an idle region would accept an id of any age.
-func parseRequestID(text string) (uuid.UUID, *function.Error) {
-	id, err := uuid.Parse(text)
-	if err != nil || id.Version() != 7 {
-		return uuid.Nil, newInvalidRequest("requestId must be a UUIDv7, got %.64q", text)
+func parseRequestID(text string) (id uuid.UUID, home []byte, _ *function.Error) {
+	id, home, err := protocol.ParseRequestID(text)
+	if err != nil {
+		return uuid.Nil, nil, newInvalidRequest("%v", err)
 	}
 	if created := time.Unix(id.Time().UnixTime()); host.GetWallClock().Sub(created) > mutation.MaxClockSkew {
-		return uuid.Nil, function.NewError(errorcode.RequestExpired, "the time in requestId, %s, is more than %v ago; "+
+		return uuid.Nil, nil, function.NewError(errorcode.RequestExpired, "the time in requestId, %s, is more than %v ago; "+
 			"it was not run now, and whether it committed earlier is unknown", created.UTC().Format(time.RFC3339), mutation.MaxClockSkew)
 	}
-	return id, nil
+	return id, home, nil
 }

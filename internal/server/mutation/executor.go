@@ -34,6 +34,8 @@ type Request struct {
 	Identity  function.Identity
 	IsAdmin   bool      // permits internal functions
 	ID        uuid.UUID // version 7
+	// Home is the rest of the request id, or nil: the key at which the request is recorded.
+	Home []byte
 	// IsIDGenerated means that this server made ID, and will not tell it to the caller together with a final error. Such an
 	// error is then not stored.
 	IsIDGenerated bool
@@ -55,7 +57,8 @@ type Executor struct {
 	pool        *batch.Pool
 	sharedFlow  batch.Flow
 	classes     sync.Map // of *functionClass, by function name
-	predictions sync.Map // of *prediction, by fingerprint
+	predictions sync.Map // of *prediction, by its key
+	homes       homeRuleCache
 }
 
 // NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
@@ -102,6 +105,10 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply,
 // Start is Execute without blocking. It calls done once, and done must not block.
 func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
+	if err := t.checkHome(request.Home); err != nil {
+		done(Reply{}, t.recordFailure(err))
+		return
+	}
 	request.Flow = cmp.Or(request.Flow, &e.sharedFlow)
 	now := t.host.Now()
 	e.pool.AddTo(e.getRoute(batch.Mutation, &request), &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
@@ -126,7 +133,10 @@ func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 		subject = "admin" // a claim is JSON, so no user has this subject
 	}
 	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(subject))
-	return kv.Request{Hash: hash, TimeMillis: timeMillis}, nil
+	if len(request.Home) > 0 {
+		hash = hashFields(hash[:], request.Home)
+	}
+	return kv.Request{Hash: hash, Home: request.Home, TimeMillis: timeMillis}, nil
 }
 
 func hashFields(fields ...[]byte) [16]byte {

@@ -62,14 +62,14 @@ func (f *fixture) grantReservations() {
 }
 
 // measureGoodput returns the commits per second of writers of one row, on three servers that share one core.
-func measureGoodput(t *testing.T, writerCount int, hasDistinctArguments bool) int64 {
+func measureGoodput(t *testing.T, writerCount int, editRequest func(*Request)) int64 {
 	const warmupTime, measuredSeconds = 10 * time.Second, 10
 	var commitCount atomic.Int64
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.grantReservations()
 		core := make(chan struct{}, 1)
 		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
-			call.Arguments = []byte(`"hot"`)
+			call.Arguments = []byte(`"\u0003hot"`)
 			core <- struct{}{}
 			time.Sleep(15 * time.Millisecond)
 			<-core
@@ -88,9 +88,7 @@ func measureGoodput(t *testing.T, writerCount int, hasDistinctArguments bool) in
 			writers.Go(func() {
 				for flow := (&batch.Flow{}); time.Now().Before(endTime); {
 					request := newRequest("slow", "hot")
-					if hasDistinctArguments {
-						request.Arguments = fmt.Appendf(nil, "%q", request.ID)
-					}
+					editRequest(&request)
 					request.Flow = flow
 					if _, err := servers[index%len(servers)].Execute(request, testTimeout); err != nil {
 						time.Sleep(500 * time.Millisecond)
@@ -106,19 +104,25 @@ func measureGoodput(t *testing.T, writerCount int, hasDistinctArguments bool) in
 	return commitCount.Load() / measuredSeconds
 }
 
-func checkGoodput(t *testing.T, hasDistinctArguments bool) error {
-	if capacity, goodput := measureGoodput(t, 1, hasDistinctArguments), measureGoodput(t, 600, hasDistinctArguments); 100*goodput < 85*capacity {
+func setDistinctArguments(request *Request) { request.Arguments = fmt.Appendf(nil, "%q", request.ID) }
+
+func checkGoodput(t *testing.T, editRequest func(*Request)) error {
+	if capacity, goodput := measureGoodput(t, 1, editRequest), measureGoodput(t, 600, editRequest); 100*goodput < 85*capacity {
 		return fmt.Errorf("600 writers commit %d times a second, and one writer %d times", goodput, capacity)
 	}
 	return nil
 }
 
 func TestSlowWritersOfOneRowKeepTheirGoodput(t *testing.T) {
-	require.NoError(t, checkGoodput(t, false))
+	require.NoError(t, checkGoodput(t, func(*Request) {}))
+	require.NoError(t, checkGoodput(t, func(request *Request) {
+		setDistinctArguments(request)
+		request.Home = []byte("\x03hot")
+	}))
 }
 
 func TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput(t *testing.T) {
-	knownissue.ExpectFailure(t, checkGoodput(t, true))
+	knownissue.ExpectFailure(t, checkGoodput(t, setDistinctArguments))
 }
 
 // All callers make the same call, which writes the caller's own row.

@@ -38,19 +38,22 @@ func TestImportsFromNodeModules(t *testing.T) {
 
 func TestBrokenAppsAreRefusedWithAPosition(t *testing.T) {
 	for source, expected := range map[string]string{
-		"\nconst x = ;":                                                     `^app.ts:2:11: Unexpected ";"$`,
-		"\nimport { x } from './none'; x()":                                 `^app.ts:2:19: Could not resolve "./none"`,
-		"\nimport { action } from 'readset/server'; action()":               `^app.ts:2:10: No matching export .* "action"`,
-		"\nimport 'readset/client'":                                         `^app.ts:2:8: "readset/client" is for clients`,
-		"\n\nmissing();":                                                    `^app.ts:3:\d+: ReferenceError: 'missing' is not defined`,
-		"\ntry { setTimeout(() => {}) } catch {}":                           `^app.ts:2:\d+: Error: setTimeout is not supported`,
-		"\nexport class Item { [String(() => Item)] = 1 }":                  `^app.ts:2:\d+: Accessing class "Item" before initialization`,
-		"\nexport const f = query({ args: { a: v.string } })":               `^app.ts:2:\d+: TypeError: a query needs a handler`,
-		"\nexport const f = query({ args: { a: v.string }, handler() {} })": `^app.ts:2:\d+: TypeError: the field "a" must be a validator`,
-		"\nexport const f = query({ arguments: {}, handler() {} })":         `^app.ts:2:\d+: Error: unknown query option "arguments"`,
-		"await new Promise(() => {})":                                       `module "app".*never settles`,
-		"for (;;) {}":                                                       `module "app": run time limit exceeded`,
-		"export const bytes = new ArrayBuffer(1e9)":                         `module "app": memory limit exceeded`,
+		"\nconst x = ;":                                                                         `^app.ts:2:11: Unexpected ";"$`,
+		"\nimport { x } from './none'; x()":                                                     `^app.ts:2:19: Could not resolve "./none"`,
+		"\nimport { action } from 'readset/server'; action()":                                   `^app.ts:2:10: No matching export .* "action"`,
+		"\nimport 'readset/client'":                                                             `^app.ts:2:8: "readset/client" is for clients`,
+		"\n\nmissing();":                                                                        `^app.ts:3:\d+: ReferenceError: 'missing' is not defined`,
+		"\ntry { setTimeout(() => {}) } catch {}":                                               `^app.ts:2:\d+: Error: setTimeout is not supported`,
+		"\nexport class Item { [String(() => Item)] = 1 }":                                      `^app.ts:2:\d+: Accessing class "Item" before initialization`,
+		"\nexport const f = query({ args: { a: v.string } })":                                   `^app.ts:2:\d+: TypeError: a query needs a handler`,
+		"\nexport const f = query({ args: { a: v.string }, handler() {} })":                     `^app.ts:2:\d+: TypeError: the field "a" must be a validator`,
+		"\nexport const f = query({ arguments: {}, handler() {} })":                             `^app.ts:2:\d+: Error: unknown query option "arguments"`,
+		"export const f = query({ requestHome: {}, handler() {} })":                             `only a public mutation can have a "requestHome"`,
+		"export const f = mutation({ requestHome: 'a', handler() {} })":                         `"requestHome" must be`,
+		"export const f = mutation({ requestHome: { table: 'none', args: [] }, handler() {} })": `^app:f: the request home names table "none"`,
+		"await new Promise(() => {})":                                                           `module "app".*never settles`,
+		"for (;;) {}":                                                                           `module "app": run time limit exceeded`,
+		"export const bytes = new ArrayBuffer(1e9)":                                             `module "app": memory limit exceeded`,
 	} {
 		limits := defaultLimits
 		if source == "for (;;) {}" {

@@ -45,11 +45,12 @@ type module struct {
 
 // declaration is an element of the result of describeFunctions in the runtime.
 type declaration struct {
-	Name       string          `json:"name"`
-	Kind       function.Kind   `json:"kind"`
-	Visibility string          `json:"visibility"`
-	Arguments  json.RawMessage `json:"arguments"`
-	Returns    json.RawMessage `json:"returns"` // nil if the result is not checked
+	Name        string              `json:"name"`
+	Kind        function.Kind       `json:"kind"`
+	Visibility  string              `json:"visibility"`
+	Arguments   json.RawMessage     `json:"arguments"`
+	Returns     json.RawMessage     `json:"returns"` // nil if the result is not checked
+	RequestHome *schema.RequestHome `json:"requestHome"`
 
 	validator, resultValidator *schema.Validator
 }
@@ -85,7 +86,18 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 		recurrences, firstFailure = append(recurrences, declarations...), cmp.Or(firstFailure, err)
 	}
 	code.recurrences, err = recurrence.NewSet(recurrences, code.findMutationValidator)
-	return code, cmp.Or(firstFailure, err)
+	return code, cmp.Or(firstFailure, err, code.verifyRequestHomes())
+}
+
+func (c *Code) verifyRequestHomes() error {
+	for _, loaded := range c.modules {
+		for index, declared := range loaded.functions {
+			if err := c.definition.VerifyRequestHome(declared.RequestHome, declared.validator); err != nil {
+				return fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+			}
+		}
+	}
+	return nil
 }
 
 // addModule returns the recurring jobs that the module exports, as JSON.

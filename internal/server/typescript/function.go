@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -72,6 +73,10 @@ func (f *boundFunction) Version() uint64 { return f.version }
 
 func (f *boundFunction) GetArgumentValidator() *schema.Validator {
 	return f.module.functions[f.index].validator
+}
+
+func (f *boundFunction) GetHomeRule() *protocol.HomeRule {
+	return f.program.tables.BindRequestHome(f.module.functions[f.index].RequestHome)
 }
 
 func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {

@@ -76,17 +76,29 @@ func (l *leader) collectVersions() {
 	c.sweepTime = l.now
 	collect := &format.Collect{SweepProgress: &format.SweepProgress{TimeMillis: uint64(max(0, t.Host.WallClock().UnixMilli()))}}
 	floor, isProtected := l.getVersionFloor()
+	// A floor never falls, and a floor of requests in the future would refuse every request. So it follows the slowest clock: the
+	// oracle's, the clients', and the local clock at both ends of the period.
+	nowMillis := min(collect.SweepProgress.TimeMillis, t.Clock.GetTimestamp()/1000, max(l.state.Applied.MaxRequestMillis, t.maxRequestMillis.Load()))
+	periodEndMillis := l.state.SweepProgress.GetTimeMillis() + uint64(t.Tuning.VersionRetention.Milliseconds())
+	limitMillis := t.computeRequestLimit(min(nowMillis, periodEndMillis))
+	requestFloor, needsNewPeriod := uint64(0), hasRecentWrites(l.state)
 	for span, bucket := range l.state.AllBuckets() {
-		if isSweepDue(bucket, floor, t.Tuning.VersionRetention) {
+		// The rows beside a home may never be written again.
+		isExpired := floor > bucket.SweptFloor && hasOnlyExpiredRequests(bucket, limitMillis)
+		if isExpired {
+			requestFloor = max(requestFloor, bucket.MaxRequestMillis+1)
+		}
+		needsNewPeriod = needsNewPeriod || hasOnlyExpiredRequests(bucket, t.computeRequestLimit(nowMillis))
+		if isExpired || isSweepDue(bucket, floor, t.Tuning.VersionRetention) {
 			collect.SweepSpans = append(collect.SweepSpans, format.NewSpan(span))
 		}
 	}
 	if len(collect.SweepSpans) > 0 {
 		// The floor of transactions makes a replica that ignores PassesPrepares refuse the same prepares.
-		collect.Floors, collect.Sweep, collect.PassesPrepares = &format.Floors{Version: floor, Transaction: floor}, true, true
+		collect.Floors, collect.Sweep, collect.PassesPrepares = &format.Floors{Version: floor, Transaction: floor, RequestMillis: requestFloor}, true, true
 		collect.RepeatsSweep = isProtected
-		l.proposeSweep(collect)
-	} else if hasRecentWrites(l.state) {
+		l.proposeSweep(collect, limitMillis)
+	} else if needsNewPeriod {
 		l.proposeCollect(collect, nil)
 	}
 }
@@ -100,14 +112,19 @@ func isSweepDue(bucket *format.Bucket, floor kv.Timestamp, retention time.Durati
 	return bucket.AgedByteCount >= sweptByteCount/rescanDivisor || (floor-bucket.SweptFloor)/maxSkippedSweepCount > kv.Timestamp(retention.Microseconds())
 }
 
-// proposeSweep adds the floor of requests to collect. A floor never falls, and a floor in the future would refuse every request.
-// So it follows the slowest clock: the oracle's, the clients', and the local clock at both ends of the period. In case all of them
-// are ahead, it rises only just above the records that expire.
-func (l *leader) proposeSweep(collect *format.Collect) {
-	t, reader := l.table, l.disk.Flush()
-	periodEndMillis := l.state.SweepProgress.GetTimeMillis() + uint64(t.Tuning.VersionRetention.Milliseconds())
-	nowMillis := min(collect.SweepProgress.TimeMillis, periodEndMillis, t.Clock.GetTimestamp()/1000, l.state.Applied.MaxRequestMillis)
-	limitMillis := nowMillis - min(nowMillis, uint64(t.Tuning.RequestRetention.Milliseconds()))
+// computeRequestLimit returns the time below which requests have expired at nowMillis.
+func (t *Table) computeRequestLimit(nowMillis uint64) uint64 {
+	return nowMillis - min(nowMillis, uint64(t.Tuning.RequestRetention.Milliseconds()))
+}
+
+func hasOnlyExpiredRequests(bucket *format.Bucket, limitMillis uint64) bool {
+	return bucket.MaxRequestMillis != 0 && bucket.MaxRequestMillis < limitMillis
+}
+
+// proposeSweep raises the floor of requests in collect toward limitMillis. In case all clocks are ahead, it rises only just above
+// the records that expire.
+func (l *leader) proposeSweep(collect *format.Collect, limitMillis uint64) {
+	reader := l.disk.Flush()
 	l.startTask(func() error {
 		for _, span := range collect.SweepSpans {
 			expiredMillis, err := region.FindMaxRequestMillis(reader, span.ToKV(), limitMillis)

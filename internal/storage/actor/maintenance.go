@@ -66,6 +66,9 @@ func (a *actor) tickMaintenance() {
 	}
 	isActive := a.leader != nil && a.replica.RepeatCommitIndex()
 	if a.regionID != wire.SystemRegionID {
+		if millis := state.Applied.MaxRequestMillis; millis > a.table.maxRequestMillis.Load() {
+			a.table.maxRequestMillis.Store(millis) // a race loses a value only until its next maintenance
+		}
 		a.trimHistory()
 		a.checkLoad()
 		if l := a.leader; l != nil {

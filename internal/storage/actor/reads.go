@@ -333,10 +333,10 @@ func (l *leader) receiveReadRequests(to wire.Requester, request *wire.ReadReques
 		case isLocked:
 			blocker.Await(l.suspendRead(read))
 		default:
-			span, floors := l.state.Region.GetSpan(), l.state.Floors
+			span, floors, maxLegacyMillis := l.state.Region.GetSpan(), l.state.Floors, l.state.Applied.MaxLegacyRequestMillis
 			l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
 				page := &wire.Requests{FloorMillis: floors.GetRequestMillis(), UnrecordedMillis: floors.GetUnrecordedRequestMillis()}
-				return &wire.Message{Body: &wire.Message_Requests{Requests: page}}, region.ReadRequests(reader, span, request, maxEntryBytes, page)
+				return &wire.Message{Body: &wire.Message_Requests{Requests: page}}, region.ReadRequests(reader, span, request, maxLegacyMillis, maxEntryBytes, page)
 			})
 		}
 	}

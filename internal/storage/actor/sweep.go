@@ -2,6 +2,7 @@ package actor
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
@@ -59,6 +60,7 @@ func (a *actor) advanceSweep() {
 // garbage is what one step of a sweep deletes.
 type garbage struct {
 	mvcc.Garbage
+	requestKeys  [][]byte
 	requestSpans []kv.Span
 }
 
@@ -69,7 +71,11 @@ func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, reta
 	if found.ResumeKey != nil {
 		span.End = found.ResumeKey
 	}
-	found.requestSpans, err = region.FindExpiredRequests(reader, span, floors.GetRequestMillis())
+	expired, err := region.FindExpiredRequests(reader, span, floors.GetRequestMillis(), sweepStepCount)
+	if expired.ResumeKey != nil {
+		found.ResumeKey = expired.ResumeKey
+	}
+	found.requestKeys, found.requestSpans = expired.Keys, expired.Spans
 	return found, err
 }
 
@@ -92,14 +98,14 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 }
 
 func (a *actor) deleteGarbage(s *sweep, span kv.Span, found garbage) {
-	for _, key := range found.EngineKeys {
+	for _, key := range slices.Concat(found.EngineKeys, found.requestKeys) {
 		a.disk.Delete(key)
 	}
 	for _, expired := range found.requestSpans {
 		a.disk.DeleteRange(expired.Start, expired.End)
 	}
 	a.table.Metrics.SweptVersionCount.Add(float64(len(found.EngineKeys)))
-	s.hasDeleted = s.hasDeleted || len(found.EngineKeys)+len(found.requestSpans) > 0
+	s.hasDeleted = s.hasDeleted || len(found.EngineKeys)+len(found.requestKeys)+len(found.requestSpans) > 0
 	a.replica.State.AdvanceSweep(found.ResumeKey)
 	if found.ResumeKey != nil {
 		return

@@ -43,7 +43,9 @@ type Table struct {
 	isSweeping, isMeasuring atomic.Bool
 	placementRegionBytes    atomic.Uint64
 	historyByteCount        atomic.Int64
-	isClosed                atomic.Bool
+	// maxRequestMillis is about the latest time of a request that any region of the store has recorded: the clients' clock.
+	maxRequestMillis atomic.Uint64
+	isClosed         atomic.Bool
 
 	mutex      sync.RWMutex
 	byRegionID map[uint64]*actor

@@ -926,11 +926,12 @@ type Bucket struct {
 	UnmeasuredByteCount uint64                 `protobuf:"varint,3,opt,name=unmeasured_byte_count,json=unmeasuredByteCount,proto3" json:"unmeasured_byte_count,omitempty"` // written since that measurement
 	DividedByteCount    uint64                 `protobuf:"varint,4,opt,name=divided_byte_count,json=dividedByteCount,proto3" json:"divided_byte_count,omitempty"`          // of the bucket of which measured_byte_count is only a share, or 0
 	// Of the writes that no sweep has covered: those in the current period of SweepProgress, and those before it.
-	RecentByteCount uint64 `protobuf:"varint,5,opt,name=recent_byte_count,json=recentByteCount,proto3" json:"recent_byte_count,omitempty"`
-	AgedByteCount   uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
-	SweptFloor      uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"` // Floors.version at its last sweep
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RecentByteCount  uint64 `protobuf:"varint,5,opt,name=recent_byte_count,json=recentByteCount,proto3" json:"recent_byte_count,omitempty"`
+	AgedByteCount    uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
+	SweptFloor       uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"`                     // Floors.version at its last sweep
+	MaxRequestMillis uint64 `protobuf:"varint,8,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"` // of its request records, or 0 once a sweep has covered them all
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1008,6 +1009,13 @@ func (x *Bucket) GetAgedByteCount() uint64 {
 func (x *Bucket) GetSweptFloor() uint64 {
 	if x != nil {
 		return x.SweptFloor
+	}
+	return 0
+}
+
+func (x *Bucket) GetMaxRequestMillis() uint64 {
+	if x != nil {
+		return x.MaxRequestMillis
 	}
 	return 0
 }
@@ -3664,7 +3672,7 @@ const file_format_proto_rawDesc = "" +
 	"\vsweep_queue\x18\x06 \x01(\v2\x1a.readset.format.SweepQueueR\n" +
 	"sweepQueue\x12,\n" +
 	"\x12retained_log_index\x18\a \x01(\x04R\x10retainedLogIndex\x120\n" +
-	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\xa5\x02\n" +
+	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\xd3\x02\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12.\n" +
 	"\x13measured_byte_count\x18\x02 \x01(\x04R\x11measuredByteCount\x122\n" +
@@ -3673,7 +3681,8 @@ const file_format_proto_rawDesc = "" +
 	"\x11recent_byte_count\x18\x05 \x01(\x04R\x0frecentByteCount\x12&\n" +
 	"\x0faged_byte_count\x18\x06 \x01(\x04R\ragedByteCount\x12\x1f\n" +
 	"\vswept_floor\x18\a \x01(\x04R\n" +
-	"sweptFloor\"8\n" +
+	"sweptFloor\x12,\n" +
+	"\x12max_request_millis\x18\b \x01(\x04R\x10maxRequestMillis\"8\n" +
 	"\n" +
 	"SweepQueue\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.readset.format.SpanR\x05spans\"\x91\x01\n" +

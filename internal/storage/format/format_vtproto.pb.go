@@ -328,6 +328,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.RecentByteCount = m.RecentByteCount
 	r.AgedByteCount = m.AgedByteCount
 	r.SweptFloor = m.SweptFloor
+	r.MaxRequestMillis = m.MaxRequestMillis
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2149,6 +2150,11 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRequestMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestMillis))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SweptFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweptFloor))
@@ -4989,6 +4995,9 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.SweptFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweptFloor))
+	}
+	if m.MaxRequestMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRequestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8136,6 +8145,25 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SweptFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequestMillis", wireType)
+			}
+			m.MaxRequestMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequestMillis |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

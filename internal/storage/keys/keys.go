@@ -137,6 +137,9 @@ func DecodeRequest(key []byte) (timeMillis uint64, hash []byte) {
 	return binary.BigEndian.Uint64(suffix), suffix[8:]
 }
 
+// DecodeRoutingKey returns a copy of the routing key in the key of a request.
+func DecodeRoutingKey(key []byte) []byte { return mvcc.DecodeBound(GetRequestPrefix(key)) }
+
 // GetRequestPrefix returns the part of a request key that all records of its routing key share.
 func GetRequestPrefix(key []byte) []byte {
 	length := len(key) - requestSuffixLength

@@ -36,6 +36,11 @@ func AppendBound(output, key []byte) []byte {
 	return output
 }
 
+// DecodeBound returns the user key of a result of AppendBound, whose first byte it ignores.
+func DecodeBound(bound []byte) []byte {
+	return bytes.ReplaceAll(bound[1:], []byte{0, escapedZero}, []byte{0})
+}
+
 // appendSuffix turns the bound of a user key into the engine key of one of its versions.
 func appendSuffix(bound []byte, timestamp kv.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(append(bound, 0, terminator), ^timestamp)

@@ -40,6 +40,8 @@ func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestam
 	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
 	s.outdateLookups(record.Hash)
 	s.countWrite(record.RoutingKey, len(key)+s.disk.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
+	bucket := s.Buckets[s.findBucketIndex(record.RoutingKey)]
+	bucket.MaxRequestMillis = max(bucket.MaxRequestMillis, record.TimeMillis)
 	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
 }
 
@@ -56,28 +58,44 @@ func visitRequests(reader engine.Reader, span kv.Span, visit func(engine.Iterato
 	return nil
 }
 
-// ReadRequests adds about maxBytes of the answer to request to page, from the records of span.
-func ReadRequests(reader engine.Reader, span kv.Span, request *wire.ReadRequests, maxBytes int, page *wire.Requests) error {
+// seekByteCount is what a routing key without matching records counts toward the size of a page, which bounds the page's time.
+const seekByteCount = 64
+
+// ReadRequests adds about maxBytes of the answer to request to page, from the records of span. Up to maxLegacyMillis, a record
+// beside rows may be of format version 1 and have no home, so it is listed both with and without a home. The hash of a request covers
+// its home, so no request finds the wrong copy.
+func ReadRequests(reader engine.Reader, span kv.Span, request *wire.ReadRequests, maxLegacyMillis uint64, maxBytes int, page *wire.Requests) error {
 	return visitRequests(reader, span, func(iterator engine.Iterator) {
-		for isValid := iterator.SeekGE(request.Cursor); isValid && page.Cursor == nil; {
+		for next := request.Cursor; page.Cursor == nil && iterator.SeekGE(next); {
 			key := bytes.Clone(iterator.Key())
 			timeMillis, hash := keys.DecodeRequest(key)
 			if timeMillis < request.MinTimeMillis {
-				isValid = iterator.SeekGE(keys.AppendRequestTime(keys.GetRequestPrefix(key), request.MinTimeMillis))
-				continue
+				next, maxBytes = keys.AppendRequestTime(keys.GetRequestPrefix(key), request.MinTimeMillis), maxBytes-seekByteCount
+			} else {
+				stored := &format.StoredRequest{}
+				disk.Decode(key, iterator.Value(), stored)
+				next, maxBytes = kv.GetSuccessor(key), maxBytes-len(key)-len(stored.Reply)
+				for _, home := range listPossibleHomes(keys.DecodeRoutingKey(key), timeMillis <= maxLegacyMillis) {
+					if stored.CommitTimestamp <= request.Timestamp {
+						page.Requests = append(page.Requests, &wire.CommittedRequest{Hash: hash, Home: home, TimeMillis: timeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply})
+					}
+				}
 			}
-			stored := &format.StoredRequest{}
-			disk.Decode(key, iterator.Value(), stored)
-			if stored.CommitTimestamp <= request.Timestamp {
-				page.Requests = append(page.Requests, &wire.CommittedRequest{Hash: hash, TimeMillis: timeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply})
-			}
-			maxBytes -= len(key) + len(stored.Reply)
 			if maxBytes <= 0 {
-				page.Cursor = kv.GetSuccessor(key)
+				page.Cursor = next
 			}
-			isValid = iterator.Next()
 		}
 	})
+}
+
+func listPossibleHomes(routingKey []byte, mayBeLegacy bool) [][]byte {
+	switch {
+	case !kv.IsRequestHome(routingKey):
+		return [][]byte{nil}
+	case mayBeLegacy:
+		return [][]byte{nil, routingKey}
+	}
+	return [][]byte{routingKey}
 }
 
 // FindMaxRequestMillis returns the latest time below limitMillis of the records of span, or 0, with up to two seeks per routing key.
@@ -95,14 +113,39 @@ func FindMaxRequestMillis(reader engine.Reader, span kv.Span, limitMillis uint64
 	return maxMillis, err
 }
 
-// FindExpiredRequests returns the engine keys of the records of span below floorMillis, with one seek per routing key.
-func FindExpiredRequests(reader engine.Reader, span kv.Span, floorMillis uint64) (expired []kv.Span, err error) {
+// maxPointDeleteCount is the number of expired records of one routing key above which a range deletion is cheaper. A region may
+// have millions of homes, and a range deletion for each would slow every read of the engine.
+const maxPointDeleteCount = 256
+
+// ExpiredRequests holds the engine keys of records to delete.
+type ExpiredRequests struct {
+	Keys  [][]byte
+	Spans []kv.Span
+	// ResumeKey is the routing key at which the search stopped, or nil if it is complete.
+	ResumeKey []byte
+}
+
+// FindExpiredRequests returns the records of span below floorMillis, with one seek per routing key. It stops at the first routing
+// key after it has visited maxCount expired records.
+func FindExpiredRequests(reader engine.Reader, span kv.Span, floorMillis uint64, maxCount int) (expired ExpiredRequests, err error) {
 	err = visitRequests(reader, span, func(iterator engine.Iterator) {
 		for isValid := iterator.First(); isValid; {
-			prefix := slices.Clip(bytes.Clone(keys.GetRequestPrefix(iterator.Key())))
-			if floor := keys.AppendRequestTime(prefix, floorMillis); bytes.Compare(iterator.Key(), floor) < 0 {
-				expired = append(expired, kv.Span{Start: bytes.Clone(iterator.Key()), End: floor})
+			if maxCount <= 0 {
+				expired.ResumeKey = keys.DecodeRoutingKey(iterator.Key())
+				return
 			}
+			prefix := slices.Clip(bytes.Clone(keys.GetRequestPrefix(iterator.Key())))
+			floor := keys.AppendRequestTime(prefix, floorMillis)
+			var found [][]byte
+			for ; isValid && len(found) <= maxPointDeleteCount && bytes.Compare(iterator.Key(), floor) < 0; isValid = iterator.Next() {
+				found = append(found, bytes.Clone(iterator.Key()))
+			}
+			if len(found) > maxPointDeleteCount {
+				expired.Spans = append(expired.Spans, kv.Span{Start: found[0], End: floor})
+			} else {
+				expired.Keys = append(expired.Keys, found...)
+			}
+			maxCount -= len(found)
 			isValid = iterator.SeekGE(keys.AppendRequestTime(prefix, keys.RequestMillisLimit))
 		}
 	})

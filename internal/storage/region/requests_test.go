@@ -65,7 +65,7 @@ func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 		}
 		for isFirst := true; isFirst || request.Cursor != nil; isFirst = false {
 			page := &wire.Requests{}
-			require.NoError(t, ReadRequests(state.disk.Flush(), state.Region.GetSpan(), request, rapid.IntRange(0, 200).Draw(t, "maxBytes"), page))
+			require.NoError(t, ReadRequests(state.disk.Flush(), state.Region.GetSpan(), request, 0, rapid.IntRange(0, 200).Draw(t, "maxBytes"), page))
 			for _, committed := range page.Requests {
 				actual = append(actual, fmt.Sprint(string(committed.Hash), committed.TimeMillis, committed.Timestamp, string(committed.Reply)))
 			}
@@ -74,14 +74,53 @@ func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 		require.ElementsMatch(t, expected, actual)
 
 		floor := times.Draw(t, "floor")
-		expired, err := FindExpiredRequests(state.disk.Flush(), state.Region.GetSpan(), floor)
-		require.NoError(t, err)
-		for _, span := range expired {
-			state.disk.DeleteRange(span.Start, span.End)
+		for span := state.Region.GetSpan(); span.Start != nil; {
+			span.Start = deleteExpiredRequests(t, state, span, floor, rapid.IntRange(1, 10).Draw(t, "maxCount")).ResumeKey
 		}
 		for hash, record := range records {
 			isExpired := state.Region.GetSpan().Contains(record.RoutingKey) && record.TimeMillis < floor
 			require.Equal(t, isExpired, FindRequest(state.disk.Flush(), record) == nil, "%q", hash)
 		}
 	})
+}
+
+func deleteExpiredRequests(t require.TestingT, state *State, span kv.Span, floorMillis uint64, maxCount int) ExpiredRequests {
+	expired, err := FindExpiredRequests(state.disk.Flush(), span, floorMillis, maxCount)
+	require.NoError(t, err)
+	for _, key := range expired.Keys {
+		state.disk.Delete(key)
+	}
+	for _, span := range expired.Spans {
+		state.disk.DeleteRange(span.Start, span.End)
+	}
+	return expired
+}
+
+func TestOnlyARoutingKeyWithManyExpiredRecordsGetsARangeDeletion(t *testing.T) {
+	state := newState()
+	for routingKey, count := range map[string]uint64{"c": maxPointDeleteCount + 2, "d": 3} {
+		for index := range count {
+			state.writeRequest(newRecord(routingKey, 1000-index), 1)
+		}
+	}
+	expired := deleteExpiredRequests(t, state, state.Region.GetSpan(), 1000, 10_000)
+	require.Len(t, expired.Spans, 1)
+	require.Len(t, expired.Keys, 2)
+	page := &wire.Requests{}
+	require.NoError(t, ReadRequests(state.disk.Flush(), kv.KeySpace, &wire.ReadRequests{Timestamp: 1}, 0, 1<<20, page))
+	require.Len(t, page.Requests, 2)
+}
+
+func TestRecordThatMayBeOfFormatVersion1IsAlsoListedWithoutAHome(t *testing.T) {
+	const home, maxLegacyMillis = "\x03a\x00\xff\x00", 1
+	state, page := newState(), &wire.Requests{}
+	state.writeRequest(newRecord(home, 1), 1)
+	state.writeRequest(newRecord(home, 2), 1)
+	state.writeRequest(newRecord("\x01a", 3), 1)
+	require.NoError(t, ReadRequests(state.disk.Flush(), kv.KeySpace, &wire.ReadRequests{Timestamp: 1}, maxLegacyMillis, 1<<20, page))
+	homes := map[uint64][]string{}
+	for _, listed := range page.Requests {
+		homes[listed.TimeMillis] = append(homes[listed.TimeMillis], string(listed.Home))
+	}
+	require.Equal(t, map[uint64][]string{1: {"", home}, 2: {home}, 3: {""}}, homes)
 }

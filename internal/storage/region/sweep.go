@@ -16,6 +16,9 @@ func (s *State) startSweep(collect *format.Collect) {
 		}
 		s.QueueSweep(span)
 		bucket.SweptFloor = s.Floors.Version
+		if bucket.MaxRequestMillis < s.Floors.RequestMillis {
+			bucket.MaxRequestMillis = 0
+		}
 		if !collect.RepeatsSweep {
 			bucket.AgedByteCount = 0
 		}

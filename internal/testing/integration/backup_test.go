@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/storage"
@@ -115,7 +116,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 		{"manifest.json", "the backup did not finish", nil},
 		{"manifest.json", "the backup is damaged", flipBit},
 		{"manifest.json", "the backup is damaged", func(contents []byte) []byte { return contents[:len(contents)/2] }},
-		{"manifest.json", "format version 3, and this binary supports 1 to 2", func([]byte) []byte { return []byte(`{"formatVersion":3}`) }},
+		{"manifest.json", "format version 4, and this binary supports 1 to 3", func([]byte) []byte { return []byte(`{"formatVersion":4}`) }},
 		{lastChunk, lastChunk + " is missing", nil},
 		{lastChunk, lastChunk + " does not match its checksum", flipBit},
 		{lastChunk, lastChunk + " does not match its checksum", func([]byte) []byte { return nil }},
@@ -183,12 +184,21 @@ func startInProcess(t *testing.T, tuning storage.Tuning) *testCluster {
 	return c
 }
 
+// getTestHome gives half of all requests a home.
+func getTestHome(hash [16]byte) []byte {
+	if hash[1]%2 == 0 {
+		return nil
+	}
+	return []byte{kv.TablePrefix, hash[2], 0}
+}
+
 // commitRequests commits a group of count requests whose ids are dated lead ahead, and returns their records.
 func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes int) (records []kv.CommittedRequest) {
 	group := &kv.Transaction{Snapshot: c.getFreshStamp(), Requests: make([]kv.Request, count)}
 	for index := range group.Requests {
 		request := &group.Requests[index]
 		_, _ = rand.Read(request.Hash[:])
+		request.Home = getTestHome(request.Hash)
 		request.TimeMillis, request.Reply = uint64(time.Now().Add(lead).UnixMilli()), fmt.Appendf(nil, "%*d", replyBytes, index)
 	}
 	result, err := c.client.Commit(group, testTimeout)
@@ -200,7 +210,7 @@ func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes i
 }
 
 func (c *testCluster) findRequest(record kv.CommittedRequest) (*kv.CommittedRequest, error) {
-	return c.client.FindRequest(kv.Request{Hash: record.Hash, TimeMillis: record.TimeMillis}, testTimeout)
+	return c.client.FindRequest(kv.Request{Hash: record.Hash, Home: getTestHome(record.Hash), TimeMillis: record.TimeMillis}, testTimeout)
 }
 
 // checkedContext calls check whenever it is asked for its error, as a restore does before each transaction.
@@ -243,6 +253,8 @@ func TestRecordsOfRequestsDatedAfterABackupSurviveItsRestore(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	require.Len(t, manifest.RequestChunks, 2)
+
+	require.Equal(t, clusterversion.RequestHomes, manifest.MinClusterVersion)
 
 	// The backup of a restored cluster has the same records.
 	for range 2 {

@@ -100,7 +100,11 @@ func callFunction[Answer any](l *listLoad, path string, request map[string]any, 
 
 // newMutation returns a function that sends one request until it has a reply, and may be called again.
 func (l *listLoad) newMutation(client string, arguments appendArguments) func(firstDelay time.Duration) record {
-	request := map[string]any{"function": "lists:append", "args": arguments, "requestId": uuid.Must(uuid.NewV7())}
+	id, home := uuid.Must(uuid.NewV7()), ""
+	if l.allowsHomes() {
+		home = []string{"", "", ".03", ".03fe"}[id[15]%4] // none, or in the first or the last region of the rows
+	}
+	request := map[string]any{"function": "lists:append", "args": arguments, "requestId": id.String() + home}
 	minTimestamp := l.getLastCommit() + 1
 	return func(firstDelay time.Duration) record {
 		return callFunction(l, "/v1/mutation", request, firstDelay, func(body responseBody) record {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -46,7 +47,8 @@ type listLoad struct {
 	t                 *testing.T
 	urls              []string
 	httpClient        *http.Client
-	typeScriptInput   io.Closer // nil without TypeScript clients
+	typeScriptInput   io.Closer   // nil without TypeScript clients
+	allowsHomes       func() bool // in request ids
 	writerCount       int
 	probeCount        int
 	clients, attempts sync.WaitGroup
@@ -73,7 +75,8 @@ func startListLoad(c *testCluster) *listLoad {
 	c.requireAdminCommand(split...)
 
 	l := &listLoad{
-		t: c.t, urls: c.GetURLs(), writerCount: httpWriterCount,
+		allowsHomes: func() bool { return c.client.GetClusterVersion() >= clusterversion.RequestHomes },
+		t:           c.t, urls: c.GetURLs(), writerCount: httpWriterCount,
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16, ResponseHeaderTimeout: testTimeout}},
 		lastWrites: map[string]uint64{}, writers: map[string]record{}, subscriptions: map[string]record{},
 	}

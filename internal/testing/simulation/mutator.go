@@ -107,6 +107,9 @@ func (w *world) newRequest(call application.Call) *request {
 	const uuidVersion7 = 0x7000
 	binary.BigEndian.PutUint64(r.ID[:], uint64(w.process.WallClock().UnixMilli())<<16|uuidVersion7)
 	binary.BigEndian.PutUint64(r.ID[8:], 1<<63|w.Random.Uint64()>>2)
+	// A plain id, the right home, a wrong home, and a home without a row.
+	rowKey := application.GetRowKey(call.Table, call.Row)
+	r.Home = choose(w, nil, nil, rowKey, rowKey, rowKey, application.GetRowKey(call.OtherTable, call.OtherRow), application.GetTableSpan(call.Table).Start)
 	w.requests, w.history.Mutations = append(w.requests, r), append(w.history.Mutations, r.record)
 	return r
 }

@@ -104,19 +104,20 @@ func readChunk(ctx context.Context, location Location, chunk Chunk) (pairs []kv.
 }
 
 // requestKeyBytes is the size of the key of a request record's pair: its hash, and then its time and its commit timestamp as
-// big-endian integers. The value is its reply.
+// big-endian integers. Its home, if any, follows them. The value is its reply.
 const requestKeyBytes = 32
 
 func encodeRequest(request kv.CommittedRequest) kv.Pair {
 	key := binary.BigEndian.AppendUint64(request.Hash[:], request.TimeMillis)
-	return kv.Pair{Key: binary.BigEndian.AppendUint64(key, request.Timestamp), Value: request.Reply}
+	return kv.Pair{Key: append(binary.BigEndian.AppendUint64(key, request.Timestamp), request.Home...), Value: request.Reply}
 }
 
 func decodeRequest(pair kv.Pair) (kv.Request, error) {
-	if len(pair.Key) != requestKeyBytes {
+	if len(pair.Key) < requestKeyBytes {
 		return kv.Request{}, fmt.Errorf("%w: a request record has a key of %d bytes", ErrDamaged, len(pair.Key))
 	}
 	return kv.Request{
 		Hash: [16]byte(pair.Key), TimeMillis: binary.BigEndian.Uint64(pair.Key[16:]), RestoredTimestamp: binary.BigEndian.Uint64(pair.Key[24:]), Reply: pair.Value,
+		Home: append([]byte(nil), pair.Key[requestKeyBytes:]...),
 	}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 )
@@ -139,6 +140,9 @@ func (c *creation) writeRequests(ctx context.Context, manifest *Manifest, spans 
 	}
 	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
 	for _, request := range keepFirstRecords(requests) {
+		if len(request.Home) > 0 {
+			manifest.MinClusterVersion = clusterversion.RequestHomes
+		}
 		if err := writer.addPair(ctx, encodeRequest(request)); err != nil {
 			return err
 		}
@@ -152,7 +156,7 @@ func (c *creation) writeRequests(ctx context.Context, manifest *Manifest, spans 
 // named, and a restore takes any duplicate as proof that its whole batch is written.
 func keepFirstRecords(records []kv.CommittedRequest) []kv.CommittedRequest {
 	slices.SortFunc(records, func(a, b kv.CommittedRequest) int {
-		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Timestamp, b.Timestamp))
+		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), bytes.Compare(a.Home, b.Home), cmp.Compare(a.Timestamp, b.Timestamp))
 	})
-	return slices.CompactFunc(records, func(a, b kv.CommittedRequest) bool { return a.Hash == b.Hash })
+	return slices.CompactFunc(records, func(a, b kv.CommittedRequest) bool { return a.Hash == b.Hash && bytes.Equal(a.Home, b.Home) })
 }

@@ -14,12 +14,13 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (
-	// Version 1 has no request records.
-	formatVersion    = 2
+	// Version 1 has no request records. Version 3 adds Manifest.MinClusterVersion, and is written only with it.
+	formatVersion    = 3
 	manifestName     = "manifest.json"
 	maxManifestBytes = 1 << 30
 )
@@ -39,6 +40,8 @@ type Manifest struct {
 	RequestChunks      []Chunk `json:"requestChunks"`
 	// UnrecordedRequestMillis is that of kvclient.RequestFloors.
 	UnrecordedRequestMillis uint64 `json:"unrecordedRequestMillis,omitempty"`
+	// MinClusterVersion is the cluster version that the contents need, or 0.
+	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
 }
 
 // Chunk describes one file of pairs.
@@ -74,7 +77,11 @@ func encodeManifest(manifest *Manifest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(manifestFile{FormatVersion: formatVersion, SHA256: computeChecksum(text), Backup: text})
+	file := manifestFile{FormatVersion: formatVersion, SHA256: computeChecksum(text), Backup: text}
+	if manifest.MinClusterVersion == 0 {
+		file.FormatVersion = 2
+	}
+	return json.Marshal(file)
 }
 
 func decodeManifest(contents []byte) (*Manifest, error) {

@@ -68,6 +68,9 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if err := r.checkClusterIsEmpty(manifest); err != nil {
 		return nil, err
 	}
+	if active := client.GetClusterVersion(); active < manifest.MinClusterVersion {
+		return nil, fmt.Errorf("the backup needs cluster version %d, and the cluster has version %d; restore it into a new cluster of this release", manifest.MinClusterVersion, active)
+	}
 	if err := r.checkRetriesAreDetectable(manifest); err != nil {
 		return nil, err
 	}

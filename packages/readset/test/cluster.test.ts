@@ -35,6 +35,20 @@ test("types are inferred from the functions, and the server checks them too", as
   assert.equal((await waitUntil(() => group.getState().error)).code, "invalid_arguments");
 });
 
+test("a generated request id has the declared home, and another client can repeat it", async (t) => {
+  const [client, other] = [createClient(t, { urls: cluster.urls[0]! }), createClient(t, { urls: cluster.urls[1]! })];
+  let requestId = "";
+  client.subscribePendingMutations(([pending]) => (requestId = pending?.requestId ?? requestId));
+  const entries: number[] = [];
+  while (!requestId.includes(".")) {
+    assert.ok(entries.push(entries.length) < 1000, "the server publishes no rule");
+    await client.mutate(api.logs.append, { id: "h", entry: entries.at(-1)! });
+  }
+  assert.match(requestId, /\.03..066800$/);
+  await other.mutate(api.logs.append, { id: "h", entry: entries.at(-1)! }, { requestId });
+  assert.deepEqual((await other.query(api.logs.read, { id: "h" })).value, entries);
+});
+
 test("a task that moves between the lists of a group is always in exactly one", async (t) => {
   const [reader, writer] = [createClient(t, { urls: cluster.urls[0]! }), createClient(t, { urls: cluster.urls[1]! })];
   await writer.mutate(api.tasks.put, { id: "mover", list: "left", rank: 0 });

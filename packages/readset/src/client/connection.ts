@@ -9,6 +9,7 @@ import {
   type ClientLine,
   type ConnectionLine,
   type HeartbeatLine,
+  type HomeRules,
   type HelloLine,
 } from "./protocol.js";
 import type { Server, ServerList } from "./servers.js";
@@ -69,6 +70,8 @@ interface Attempt {
 
 /** Keeps one authenticated WebSocket open to one of several servers. */
 export class Connection {
+  /** As the current server has published them. */
+  homeRules: HomeRules = {};
   readonly #servers: ServerList;
   readonly #listener: ConnectionListener;
   readonly #timers = new Map<TimerName, ReturnType<typeof setTimeout>>();
@@ -242,6 +245,7 @@ export class Connection {
       this.#listener.handleLine(line, text);
       return;
     }
+    if (line.type === "hello" || line.type === "homes") this.homeRules = line.homes ?? {};
     switch (line.type) {
       case "hello":
       case "servers":

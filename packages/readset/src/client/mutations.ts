@@ -2,6 +2,7 @@ import { getBackoffMs } from "./backoff.js";
 import type { ClusterStorage } from "./cluster-storage.js";
 import type { Connection } from "./connection.js";
 import { createAbortError, createIdentityChangeError, ReadsetError, toError } from "./errors.js";
+import { addHome } from "./homes.js";
 import { isSameUser, type Identity } from "./identity.js";
 import { OutboxEntry, type SaveContext } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
@@ -214,7 +215,7 @@ export class MutationQueue {
       if (!mutation.record.mayBeSent) {
         // An id expires by its own age, so the first attempt gets a new one.
         const callerId = getCallerId(mutation.record);
-        const requestId = callerId ?? createRequestId();
+        const requestId = callerId ?? addHome(createRequestId(), mutation.record.call, this.connection.homeRules);
         mutation.unsentRecord = mutation.record;
         mutation.record = { ...mutation.record, requestId, isRequestIdGenerated: !callerId, mayBeSent: true };
         this.#save(mutation);

@@ -9,6 +9,7 @@ import { createRandomBytes, decodeUtf8 } from "./platform.js";
 
 export const PROTOCOL_VERSION = 1;
 export const MAX_GROUP_SIZE = 64;
+export const MAX_HOME_BYTES = 64;
 /** A server closes the connection on a message above 16 MiB. The margin is for the fields around a call. */
 const MAX_CALL_BYTES = 16 * 1024 * 1024 - 4096;
 
@@ -59,8 +60,12 @@ export type AddressedLine = { stale?: boolean } & (
   | { type: "error"; id: number; timestamp?: number; ended?: boolean; error: ErrorBody }
 );
 
+/** How to compute the home of a request id, by the name of the mutation. */
+export type HomeRules = Record<string, { prefix: string; args: string[] }>;
+
 export interface HelloLine {
   type: "hello";
+  homes?: HomeRules;
   version: number;
   heartbeatIntervalMs: number;
   delayMs?: number;
@@ -74,6 +79,7 @@ export type ConnectionLine =
       | HelloLine
       | { type: "authenticated"; expiresInMs?: number }
       | { type: "error"; error: ErrorBody }
+      | { type: "homes"; homes?: HomeRules }
       | { type: "servers"; servers: string[] }
       | { type: "move"; maxDelayMs?: number }
       | { type: "probe" | "drain" }
@@ -98,7 +104,9 @@ export function getRequestTimeMs(requestId: string): number {
 }
 
 export function checkRequestId(requestId: string): void {
-  if (!validate(requestId) || version(requestId) !== 7) {
+  // An id that a client generated may end with a home.
+  const uuid = String(requestId).replace(new RegExp(`\\.([0-9a-f]{2}){1,${MAX_HOME_BYTES}}$`, "i"), "");
+  if (typeof requestId !== "string" || !validate(uuid) || version(uuid) !== 7) {
     throw new ReadsetError("invalid_request", `requestId must be a UUIDv7, got ${JSON.stringify(requestId)}`);
   }
 }

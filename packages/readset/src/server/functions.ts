@@ -20,7 +20,14 @@ export interface FunctionDefinition<
   readonly isReadsetFunction: true;
   readonly argumentFields: FieldDescription[];
   readonly returns: ValidatorDescription | undefined;
+  readonly requestHome: RequestHome | undefined;
   readonly handler: (ctx: never, args: never) => unknown;
+}
+
+/** The rows that a mutation usually writes: those of `table` whose primary key starts with the values of `args`. */
+export interface RequestHome<ArgumentName extends string = string> {
+  readonly table: string;
+  readonly args: readonly ArgumentName[];
 }
 
 /** What a caller receives when a handler returns `T`: JSON has no `undefined`. */
@@ -51,10 +58,23 @@ export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx
         args?: Args | ObjectValidator<Args>;
         /** If the result does not match, the function fails instead of revealing it. */
         returns?: Validator<Declared, false>;
+        /** Stores the record of each request beside these rows, which makes the commit faster. It changes no result. */
+        requestHome?: [Kind, V] extends ["mutation", "public"] ? RequestHome<NoInfer<keyof Args & string>> : never;
         handler: (ctx: Ctx, args: InferFields<Args>) => Result;
       }
     | ((ctx: Ctx) => Result),
 ) => RegisteredFunction<Kind, V, InferFields<Args>, unknown extends Declared ? Returned<Awaited<Result>> : Declared>;
+
+function describeRequestHome(home: RequestHome | undefined, isAllowed: boolean): RequestHome | undefined {
+  if (home === undefined) return undefined;
+  if (!isAllowed) refuse('only a public mutation can have a "requestHome"');
+  const { table, args, ...unknownOptions } = { ...home };
+  const areArgsValid = Array.isArray(args) && args.every((name) => typeof name === "string");
+  if (typeof table !== "string" || !areArgsValid || Object.keys(unknownOptions).length > 0) {
+    refuse('"requestHome" must be { table: string, args: string[] }');
+  }
+  return { table, args };
+}
 
 function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   kind: Kind,
@@ -63,7 +83,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   return (definition, ...extra: []) => {
     refuseExtraArguments(kind, extra);
     const options = typeof definition === "function" ? { handler: definition } : definition;
-    const { args = {}, returns, handler, ...unknownOptions } = options;
+    const { args = {}, returns, requestHome, handler, ...unknownOptions } = options;
     if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
@@ -75,6 +95,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       visibility,
       argumentFields: describeFields(args),
       returns: returns && describeRequired(returns, '"returns"'),
+      requestHome: describeRequestHome(requestHome, kind === "mutation" && visibility === "public"),
       handler,
     } satisfies FunctionDefinition<Kind, V>;
   };

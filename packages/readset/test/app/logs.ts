@@ -7,6 +7,7 @@ export const read = query({
 
 export const append = mutation({
   args: { id: v.string(), entry: v.number() },
+  requestHome: { table: "logs", args: ["id"] },
   handler: async (ctx, { id, entry }) => {
     const log = await ctx.db.get("logs", id);
     if (log) await ctx.db.patch("logs", id, { entries: [...log.entries, entry] });

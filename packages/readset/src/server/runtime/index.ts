@@ -56,8 +56,8 @@ function createScheduler(host: Host): Scheduler {
 export function describeFunctions(module: Record<string, FunctionDefinition | undefined>) {
   return Object.entries(module).flatMap(([name, definition]) => {
     if (definition?.isReadsetFunction !== true) return [];
-    const { kind, visibility, argumentFields, returns } = definition;
-    return [{ name, kind, visibility, arguments: { type: "object", fields: argumentFields }, returns }];
+    const { kind, visibility, argumentFields, returns, requestHome } = definition;
+    return [{ name, kind, visibility, arguments: { type: "object", fields: argumentFields }, returns, requestHome }];
   });
 }
 
