@@ -59,10 +59,11 @@ func adaptForTransfer(send func(context.Context, string, string, []byte) (*respo
 }
 
 // sendRequest is sendOnce, but repeats a request whose refusal is retryable and had no effect.
+// A conflict is final: the server has retried until its own timeout, or a later deploy has replaced this request.
 func (t *serverTarget) sendRequest(ctx context.Context, method, path string, body []byte) (response *responseBody, err error) {
 	retries := retry.Policy{Timeout: t.retryTimeout, IsTransient: func(err error) bool {
 		refused, isRefused := errors.AsType[*refusal](err)
-		return isRefused && refused.cause.IsRetryable && refused.cause.Code != errorcode.OutcomeUnknown
+		return isRefused && refused.cause.IsRetryable && refused.cause.Code != errorcode.OutcomeUnknown && refused.cause.Code != errorcode.Conflict
 	}}
 	err = retries.Run(ctx, func() error {
 		response, err = t.sendOnce(ctx, method, path, body)

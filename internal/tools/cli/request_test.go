@@ -89,3 +89,9 @@ func TestCutListOfJobsIsAnError(t *testing.T) {
 	err := visitJobs(t.Context(), target, "", "", func(*job.Description) (bool, error) { return true, nil })
 	require.ErrorContains(t, err, "incomplete")
 }
+
+func TestReplacedDeployIsNotRepeated(t *testing.T) {
+	target := newScriptedTarget(t, writeResponse(http.StatusConflict, `{"error":{"code":"conflict","message":"replaced","retryable":true}}`))
+	_, err := target.sendRequest(t.Context(), http.MethodPost, "/", nil)
+	require.EqualError(t, err, "conflict: replaced")
+}
