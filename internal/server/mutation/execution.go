@@ -66,7 +66,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 // lateRunMargin is how long after the deadline a repeated run may still end with its final error, or commit its group.
 const lateRunMargin = time.Second
 
-// scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
+// scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a caller by itself instead,
 // since they must not wait for that caller's jobs. It waits for a worker only until the last deadline of the members.
 func (e *execution) scheduleRun(x *transaction) {
 	var isTaken atomic.Bool // by the job, or by the timer

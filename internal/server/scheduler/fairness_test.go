@@ -187,6 +187,7 @@ func (f *fixture) commitToEach(subscribers []*recorder) {
 }
 
 func TestOverloadDelaysNewWorkThenRefusesItAndRecovers(t *testing.T) {
+	t.Parallel()
 	for _, busyTime := range []time.Duration{1800 * time.Millisecond, 4 * time.Second} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			subscribers := f.subscribeHerd(2 * int(busyTime/time.Millisecond))
@@ -214,6 +215,7 @@ func TestOverloadDelaysNewWorkThenRefusesItAndRecovers(t *testing.T) {
 }
 
 func TestLateHerdIsStaleAndRefusesNothing(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		herd, bystander := f.subscribeHerd(2*largeCount), f.subscribe(newRequest("get", "a"))
 		f.write("hot", "1")
@@ -474,6 +476,7 @@ func TestFailedRunThatReadsNoClaimKeepsIdentitiesApart(t *testing.T) {
 
 // A pass takes about 160 ms of processor time.
 func TestWritesThatInvalidateVeryManyQueriesCoalesce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const runTime = 40 * time.Microsecond
 		const period = largeCount * runTime

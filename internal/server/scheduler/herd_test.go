@@ -100,6 +100,7 @@ func newMixedLoad(readerCount int, period time.Duration) hotRowLoad {
 
 // The second and third key of a commit mark only the queries that did not read its first.
 func TestCommitsToSeveralHotRowsFormOneHerd(t *testing.T) {
+	t.Parallel()
 	generator := rand.New(rand.NewPCG(1, 2))
 	chooseRows := func(count int) (keys []string) {
 		for _, row := range generator.Perm(8)[:count] {
@@ -117,18 +118,21 @@ func TestCommitsToSeveralHotRowsFormOneHerd(t *testing.T) {
 
 // The frontiers never have either of the last two writes.
 func TestHerdReadsARecentSnapshotBehindALaggingFrontier(t *testing.T) {
+	t.Parallel()
 	load := newSingleRowLoad()
 	load.frontierDelay = 3 * load.period
 	require.Less(t, slices.Max(load.measureDelays(t)), staleDelay)
 }
 
 func TestCallersWithSeveralQueriesOfAHerdNeedOnePass(t *testing.T) {
+	t.Parallel()
 	load := newSingleRowLoad()
 	load.queriesPerCaller = 10
 	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), passTime+writeGap)
 }
 
 func TestSmallCommitsDoNotStarveAHerd(t *testing.T) {
+	t.Parallel()
 	const readerCount = 10
 	delays := newMixedLoad(readerCount, 2*time.Millisecond).measureDelays(t)
 	require.Less(t, slices.Max(delays), pushDeadline)
@@ -136,11 +140,13 @@ func TestSmallCommitsDoNotStarveAHerd(t *testing.T) {
 }
 
 func TestSmallHerdsDoNotStarveALargeOne(t *testing.T) {
+	t.Parallel()
 	require.Less(t, slices.Max(newMixedLoad(300, 10*time.Millisecond).measureDelays(t)), pushDeadline)
 }
 
 // Both processors could re-run all queries in 1.2 s.
 func TestHerdOfCostlyCallersIsInTimeBesideOtherHotRows(t *testing.T) {
+	t.Parallel()
 	load := newMixedLoad(300, 10*time.Millisecond)
 	load.queriesPerCaller = 200
 	require.Less(t, slices.Max(load.measureDelays(t)), pushDeadline)

@@ -61,6 +61,7 @@ func requireStaleUntilResumed(t *testing.T, recorders []*recorder, resume func()
 }
 
 func TestFirstRunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"get", "list"} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			bystander := f.subscribe(newRequest("get", "a"))
@@ -78,6 +79,7 @@ func TestFirstRunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
 }
 
 func TestRerunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		bystander := f.subscribe(newRequest("get", "a"))
 		var waiting []*recorder
@@ -98,6 +100,7 @@ func TestRerunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
 // These queries run again and again to see whether they still read the lost region, which takes the two
 // workers 1.5 s each time.
 func TestRetriesOfQueriesOfALostRegionBlockNoOthers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.addSlowQuery(time.Millisecond)
 		bystander := f.subscribe(newRequest("get", "a"))
@@ -362,6 +365,7 @@ func (r *recorder) requireLabelOrStale(timestamp kv.Timestamp) {
 
 // The re-runs of other commits keep both processors busy for 4 s.
 func TestHerdBehindALateRunQueueIsStaleWithinTheDeadline(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		var readers []*recorder
 		for index := range batch.MinHerdSize {

@@ -127,6 +127,7 @@ func checkResumeDeadline(t *testing.T, queryCount int) (violation error) {
 }
 
 func TestKnownIssueMassResumeMissesItsDeadline(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, checkResumeDeadline(t, 9000))
 	knownissue.ExpectFailure(t, checkResumeDeadline(t, 12_000))
 }
