@@ -340,3 +340,37 @@ func TestFieldHasTheSchemaOfItsValue(t *testing.T) {
 	_, err = app.Build()
 	require.ErrorContains(t, err, `use "omitzero"`)
 }
+
+func buildWithResult[Result any]() error {
+	app := readset.NewApp()
+	readset.Query(app, "results:get", func(*readset.QueryContext, struct{}) (_ Result, _ error) { return })
+	_, err := app.Build()
+	return err
+}
+
+type omittedLevel struct {
+	Inner struct{ Level readset.Field[float64] } `json:"inner,omitzero"`
+}
+
+func TestTagOptionsThatWouldMistreatAFieldOfAResultAreRefused(t *testing.T) {
+	require.ErrorContains(t, buildWithResult[map[string][]*omittedLevel](), `field "inner": the tag option "omitzero"`)
+	require.ErrorContains(t, buildWithResult[struct {
+		Count readset.Field[int64] `json:"count,string"` //nolint:staticcheck // the mistake under test
+	}](), `field "count": the tag options`)
+	require.NoError(t, buildWithResult[[]meter]())
+}
+
+func TestResultDoesNotDependOnWhetherTheRunIsTraced(t *testing.T) {
+	a := newLiveApp(t)
+	readset.Query(a.App, "meters:level", func(ctx *readset.QueryContext, _ struct{}) (any, error) {
+		var result omittedLevel
+		row, err := a.meters.Get(ctx, "a", 0)
+		if err == nil {
+			result.Inner.Level = row.Level
+		}
+		return result, err
+	})
+	a.start(1)
+	a.mutate("meters:put", newMeter("zero", 0))
+	require.Equal(t, a.node.MustCall(t, "meters:level", "{}"), a.subscribe(newCall("meters:level", "{}"))())
+}

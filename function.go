@@ -90,6 +90,7 @@ func declareFunction[Arguments, Result any](
 	argumentCodec, resultCodec := codec.For[Arguments](), codec.For[Result]()
 	validator, err := argumentCodec.BuildArgumentValidator()
 	app.recordFailure("function", name, err)
+	app.recordFailure("function", name, resultCodec.CheckTracedOptions())
 	invoke := func(current *run, arguments, dst []byte) (_ []byte, err error) {
 		frame := &struct { // one allocation for all three
 			ctx       MutationContext

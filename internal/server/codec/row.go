@@ -223,6 +223,7 @@ func (c *Codec) assign(stored *value.Value, target unsafe.Pointer) error {
 	case c.kind == reflect.Int && isInteger && int64(int(integer)) == integer:
 		*(*int)(target) = int(integer)
 	case c.kind == tracedKind:
+		*(*patch.Origin)(target) = patch.Untraced
 		return c.element.assign(stored, unsafe.Add(target, tracedValueOffset))
 	case c.kind == reflect.Pointer && stored.Kind != value.Null:
 		element := reflect.New(c.element.goType).UnsafePointer()

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"unsafe"
@@ -60,4 +61,47 @@ func (r *RowCodec[T]) TraceRow(decoded *T, recorder *patch.Recorder, row patch.R
 		*(*patch.Origin)(unsafe.Add(unsafe.Pointer(decoded), r.targets[id].offset)) = recorder.GetOrigin(row, id)
 	}
 	return len(r.tracedColumnIDs) > 0
+}
+
+// CheckTracedOptions returns an error if a struct within the type has a tag option that would treat a readset.Field
+// differently from its value.
+func (c *Codec) CheckTracedOptions() error {
+	visited := map[*Codec]bool{}
+	for pending := []*Codec{c}; len(pending) > 0; pending = pending[1:] {
+		current := pending[0]
+		if current == nil || visited[current] || hasEncoder(current.goType) {
+			continue
+		}
+		visited[current] = true
+		pending = append(pending, current.element)
+		for _, member := range current.fields {
+			if err := member.checkTracedOptions(); err != nil {
+				return fmt.Errorf("%v: %w", current.goType, err)
+			}
+			pending = append(pending, member.codec)
+		}
+	}
+	return nil
+}
+
+func (f *field) checkTracedOptions() error {
+	switch {
+	case f.isOmitEmpty && f.codec.kind == tracedKind || f.isQuoted && f.codec.dereference().kind == tracedKind:
+		return fmt.Errorf(`field %q: the tag options "omitempty" and "string" have no effect on a readset.Field; use "omitzero", or a plain type`, f.name)
+	case f.isOmitZero && !f.callsIsZero && containsTraced(f.codec.goType):
+		return fmt.Errorf(`field %q: the tag option "omitzero" cannot test the readset.Field within %v; make it a pointer, or give the type an IsZero method`, f.name, f.codec.goType)
+	}
+	return nil
+}
+
+// containsTraced reports whether the memory of a value of the type includes a readset.Field.
+func containsTraced(goType reflect.Type) bool {
+	if goType.Kind() == reflect.Struct {
+		for member := range goType.Fields() {
+			if containsTraced(member.Type) {
+				return true
+			}
+		}
+	}
+	return findTracedType(goType) != nil || goType.Kind() == reflect.Array && containsTraced(goType.Elem())
 }

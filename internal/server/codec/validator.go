@@ -191,8 +191,8 @@ func (b *validatorBuilder) buildField(member *field, stored *Codec) (schema.Fiel
 			validator = new(makeNullable(validator))
 		}
 	}
-	if member.codec.kind == tracedKind && (member.isOmitEmpty || member.isQuoted) {
-		return schema.Field{}, fmt.Errorf(`field %q: the tag options "omitempty" and "string" have no effect on a readset.Field; use "omitzero", or a plain type`, member.name)
+	if err := member.checkTracedOptions(); err != nil {
+		return schema.Field{}, err
 	}
 	isOptional := member.isOmitEmpty || member.isOmitZero || member.mayBeAbsent || member.codec.kind == reflect.Pointer
 	return schema.Field{Name: member.name, Validator: validator, IsOptional: isOptional}, nil

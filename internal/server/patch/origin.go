@@ -10,10 +10,14 @@ type Origin struct {
 	row, columnID uint16
 }
 
+// Untraced is the Origin of a value of an untraced row. It is not zero, so that reflect.Value.IsZero cannot tell whether a
+// run is traced.
+var Untraced = Origin{runNumber: 1}
+
 // GetOrigin returns the Origin of a column of row.
 func (r *Recorder) GetOrigin(row RowID, columnID int) Origin {
 	if row == 0 {
-		return Origin{}
+		return Untraced
 	}
 	return Origin{r, r.runNumber.Load(), uint16(row), uint16(columnID)}
 }
