@@ -56,12 +56,15 @@ A region splits by load at 2,500 commits a second only if its actor is 60% busy,
 
 That is 0.84 of the CPU, and not the 0.53 of a saturated storage tier: shorter queues make smaller batches.
 
-Repair of an erased node with 4 GB, beside 200 commits a second, with the recipient and then a sender killed for 3 s. One run each, before senders were spread:
+Repair of an erased node with 4 GB, beside 200 commits a second, with the recipient and then a sender killed for 3 s. One run each, on busy cores:
 
 | | Regions | Time | Sent |
 |---|---|---|---|
 | Whole snapshots | 13 of about 300 MB | 118 s | 4,360 MiB |
 | Resumable | 7, of up to 1,534 MB | 112 s | 4,125 MiB |
+| The same, with spread senders | 7, of up to 1,533 MB | 126 s | 4,090 MiB |
+
+Two senders would need about 75 s, so spreading them showed no gain here. The likely cause is that the other node leads every region once a sender has been killed, and a region with a learner keeps its leader.
 
 **Cost.** Data that grows at one end leaves the regions behind it at their size, so their number grows with the logarithm of the data: 7 above, where even growth gives 3 or 4. Going from three nodes to four splits the data
 into 16 or more regions. Only [merges](merges.md) undo either, or help an existing cluster.
