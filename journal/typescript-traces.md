@@ -33,7 +33,7 @@ A test shared the cores during the `computed` runs, and the third run without tr
 share one core at the same time. With `copied`, storage rose from 0.98 to 1.23 cores, probably since its batches shrink when CPU is free.
 
 `go test ./internal/server/typescript -run GeneratedPatchesEqual -patch-seeds 400` compared 2,400,000 refreshes of 40,000 generated queries with untraced runs. 1,172,209 were patches, of which 56,333
-changed the result, and none differed. A missed read of any column that the test writes fails its first seed. A `dispatch` run with every patch checked had no mismatch.
+changed the result, and none differed. A missed read of any column that the test writes fails its first seed. With every patch checked, a `dispatch` run and a `chaos` round at scale 0.01 had no violation.
 
 ## What went wrong
 

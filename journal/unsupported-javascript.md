@@ -34,6 +34,7 @@ The `quickjs` package lost 912 lines and gained 306. With the new globals and ch
 
 - The comparison with Node.js on generated input found that `whatwg-url` refuses international domains with `_`, which `url.go` corrects. It also found two cases in which
   Node.js 20 deviates from the URL standard: a port that starts with a letter, and a final `..` in the path of an unknown scheme. The runtime follows the standard there.
+- That library and Punycode take quadratic time in the host and credentials: 4 to 6 s for 64 KiB, during which a run cannot be stopped. Those parts are limited to 4 KiB.
 - Strings that Go created were never freed within a run, and reading a concatenated string leaked its flat copy. 300 calls of `btoa` on 9 KB exceeded 2 MiB. The allocator now reuses such blocks.
 - `at[T](0) == nil` is false: the compiler assumes that `unsafe.Add` never returns nil. Compare the address instead.
 

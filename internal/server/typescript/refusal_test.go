@@ -58,6 +58,17 @@ func TestUnsupportedAPIsFailTheRunByName(t *testing.T) {
 	}
 }
 
+func TestOnlyTheAuthorityOfAURLMustBeShort(t *testing.T) {
+	evaluate := newEvaluator(t)
+	for _, prefix := range []string{`http://`, ` HT\nTP:`, `app://`, `\\\\`} {
+		assert.Contains(t, evaluate(`URL.canParse("`+prefix+`" + "@".repeat(5000))`).Refusal, "host and credentials", prefix)
+	}
+	assert.Contains(t, evaluate(`new URL("http://a").host = "é".repeat(5000)`).Refusal, "URL.host")
+	for _, prefix := range []string{`data:`, `http://a/`, `http://a?`} {
+		assert.Equal(t, evaluation{Value: true}, evaluate(`URL.canParse("`+prefix+`" + "@".repeat(5000))`), prefix)
+	}
+}
+
 func TestParentCannotCatchWhatFailsItsSubquery(t *testing.T) {
 	app := newTestApp(t, `export const child = query(() => Date.now());
 		export const parent = query((ctx) => ctx.runQuery("app:child").catch(() => "caught"));`)

@@ -3,6 +3,7 @@ package typescript
 import (
 	"cmp"
 	"encoding/json"
+	"regexp"
 	"strings"
 
 	"github.com/nlnwa/whatwg-url/url"
@@ -12,8 +13,17 @@ import (
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
-// maxURLBytes bounds the time of one call, since Go cannot be interrupted at the time limit of a run.
-const maxURLBytes = 1 << 20
+// These bound the time of one call, since Go cannot be interrupted at the time limit of a run.
+const (
+	maxURLBytes = 1 << 20
+	// maxAuthorityBytes covers the credentials, the host and the port, for which the library takes quadratic time.
+	maxAuthorityBytes = 4 << 10
+)
+
+// authorityPattern captures the authority of a URL from which tabs and line breaks are removed.
+var authorityPattern = regexp.MustCompile(`^(?i)[\x00-\x20]*(?:(?:https?|wss?|ftp):|(?:[a-z][-+.a-z\d]*:)?[/\\]{2})[/\\]*([^/?#]*)`)
+
+var lineBreakRemover = strings.NewReplacer("\t", "", "\n", "", "\r", "")
 
 var urlSetters = map[string]func(*url.Url, string){
 	"protocol": (*url.Url).SetProtocol, "username": (*url.Url).SetUsername, "password": (*url.Url).SetPassword,
@@ -44,6 +54,11 @@ func newURLParser() url.Parser {
 // readURL returns nil if v is not a valid URL. base may be nil.
 func (i *instance) readURL(v quickjs.Value, base *url.Url) (parsed *url.Url, err error) {
 	text, err := i.readBoundedString(v, "URL", maxURLBytes)
+	if err == nil && len(text) > maxAuthorityBytes {
+		if match := authorityPattern.FindStringSubmatch(lineBreakRemover.Replace(text)); match != nil {
+			err = i.checkInputSize("URL, in its host and credentials,", len(match[1]), maxAuthorityBytes)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +96,11 @@ func (i *instance) setURLComponent(arguments []quickjs.Value) (quickjs.Value, er
 	if parsed == nil || urlSetters[name] == nil {
 		return quickjs.Undefined, i.refuse(function.NewUsageError("setting %.20s is not supported for this URL", name))
 	}
-	text, err := i.readBoundedString(arguments[2], "URL", maxURLBytes)
+	maxBytes := maxAuthorityBytes
+	if name == "pathname" || name == "search" || name == "hash" {
+		maxBytes = maxURLBytes
+	}
+	text, err := i.readBoundedString(arguments[2], "URL."+name, maxBytes)
 	if err != nil {
 		return quickjs.Undefined, err
 	}
