@@ -20,6 +20,25 @@ The system leader publishes only the number of relays, so the cluster version an
 | After a failure | A random other relay, for good | Returning to a home relay, which costs a retry each time while that is down. Staying with the oracle, which keeps an overloaded oracle overloaded |
 | Witnesses as relays | Last | First. They already answer every relay |
 
+## Results
+
+`readset-bench oracle --duration 3s`: 600 stores, 120 servers and one participant, all on one otherwise idle 32-core AMD EPYC VM. Three alternating runs of each build, in
+thousands of commits/s. No run had a violation.
+
+| Configuration | Relays alone (0b23a7d) | With the next section | Oracle's cores | Gaps in feeds |
+|---|---|---|---|---|
+| No relays, 500 offered | 83, 126, 145 | 130, 135, 131 | 0.7 to 2.0 | 0 to 240 |
+| 24 relays | 372, 390, 414 | 416, 428, 442 | 1.4 to 1.6 | 0 |
+| 24 relays, one killed | 407, 358, 423 | 315, 433, 461 | 1.3 to 1.6 | 0 |
+| 24 relays, 1,200 offered | 323, 299, 328 | 351, 335, 307 | 1.8 to 2.4 | 553 to 1,545 |
+
+The host took 96 s of CPU from the round with 315. The target of 500,000 is missed. A grant took 44 to 50 ms at p50, which is the benchmark's bound on pending commits, so
+something is saturated; I have not found whether that is the oracle's one flushing task or the process that emulates 720 others. In the last row servers fall off the log, probably
+because a follower gets 1 MiB for each round trip.
+
+With 100 stores, 20 servers and 100,000 commits/s on four busy cores, ten relays took the oracle from 0.92 to 0.51 cores, and a grant's p50 from 5.4 to 8.3 ms (one run). So
+the threshold of 100 stores buys headroom with latency, and has not been tested on separate machines.
+
 ## Work under the oracle's lock
 
 With few requesters, the lock was the next limit: 1.2 µs for each commit, almost half of it cache misses in the tables of issued timestamps. `BenchmarkGrant`, three alternating runs, in ns:
