@@ -55,6 +55,11 @@ Turns alone fixed the jobs. I expected them to fix the writers too, but discarde
 
 The spread of the second row was a cascade that sustained itself. A transaction that conflicted released its reservation, the next got the row, and the first returned as the oldest and aborted it.
 
+A pause made 48 runs of a quick function look slow. They took turns, and a group of another server passed between each two, so 2,074 writes overtook the last.
+`TestHotRowCommitsInGroupsWithoutStarvation` failed twice on busy cores; the count fits this cause, and a test in virtual time reproduces it.
+Waits for storage no longer make a run slow. A turn also ends with a quick run, and as many waiting calls of that function join its queue as one group can run.
+Letting them all join cut the slow writers to 34-48 commits a second.
+
 Fast writers are unaffected. At 10,500 commits a second on one row, on 16 quiet cores, the answer p99 of three alternating runs was 37, 26 and 22 ms before this and the state machine, and 26, 21 and 21 ms after.
 
 **Costs.** One map lookup for each mutation. A wrong prediction, as for a function that draws its keys at random, makes a call wait behind one that it does not conflict with.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
@@ -21,14 +22,32 @@ const (
 	maxGroupRunTime = 25 * time.Millisecond
 )
 
+// timedBlocker is a cache.Blocker that measures the waits of a run.
+type timedBlocker struct {
+	worker      *batch.Worker
+	host        host.Host
+	blockedTime time.Duration
+}
+
+func (b *timedBlocker) BeginBlocking() {
+	b.blockedTime -= b.host.Now()
+	b.worker.BeginBlocking()
+}
+
+func (b *timedBlocker) EndBlocking() {
+	b.worker.EndBlocking()
+	b.blockedTime += b.host.Now()
+}
+
 // buildAttempt runs the members, and sets x.attempt. Members may leave a group meanwhile. worker may be nil.
 func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	startTime := x.host.Now()
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
 	options := cache.Options{At: x.stamp, Timeout: x.getTimeout(), CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)}
+	x.blocker = timedBlocker{worker: worker, host: x.host}
 	if worker != nil {
-		options.Blocker = worker
+		options.Blocker = &x.blocker
 	}
 	snapshot.Begin(options)
 	if x.hasWrongAssumption && x.attempt != nil {
@@ -57,6 +76,7 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	}
 	x.attempt, x.commitStartTime = attempt, x.host.Now()
 	x.runTime = x.commitStartTime - startTime
+	x.computeTime = x.runTime - x.blocker.blockedTime
 	x.metrics.runSeconds.Observe(x.runTime.Seconds())
 	return nil
 }

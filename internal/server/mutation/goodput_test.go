@@ -177,3 +177,52 @@ func TestSlowTransactionsOfOneRowRunAtMostTwice(t *testing.T) {
 		require.LessOrEqual(t, runCount.Load(), int64(2*callCount))
 	})
 }
+
+// A pause of the process makes all first runs look slow. One at a time, each would wait for a group of every other server.
+func TestQuickWritersThatLookedSlowFormGroupsAgain(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const writerCount = 16
+		f.grantReservations()
+		var startedCalls sync.Map
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			if _, isRetry := startedCalls.LoadOrStore(call.Seed, true); !isRetry {
+				time.Sleep(2 * maxGroupRunTime)
+			}
+		}))
+		pauseEndTime, checkReservations := time.Now().Add(time.Second), f.store.findFailure
+		f.store.findFailure = func(transaction *kv.Transaction) error {
+			time.Sleep(time.Until(pauseEndTime))
+			return checkReservations(transaction)
+		}
+		var successCount atomic.Int64
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			result, err := commit()
+			if err == nil {
+				successCount.Add(1)
+			}
+			return result, err
+		}
+		for range writerCount {
+			f.Start(newRequest("slow", "a"), testTimeout, func(Reply, error) {})
+		}
+		time.Sleep(2 * time.Second)
+		require.LessOrEqual(t, successCount.Load(), int64(writerCount/2))
+		f.requireValue(t, newRequest("increment", "a"), fmt.Sprint(writerCount+1))
+	})
+}
+
+func TestWaitForStorageKeepsNoWriterOutOfAGroup(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.onRead = func(kv.Stamp) {
+			if f.store.commitCount.Load() == 0 {
+				time.Sleep(2 * maxGroupRunTime)
+			}
+		}
+		for range 48 {
+			f.Start(newRequest("increment", "a"), testTimeout, func(Reply, error) {})
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, f.store.commitCount.Load(), int64(maxBurstCommitCount))
+		f.requireValue(t, newRequest("increment", "a"), "49")
+	})
+}

@@ -17,22 +17,22 @@ import (
 //
 // A prediction ends with its request, and only a real run makes one, so a wrong prediction does not last. It costs only time.
 type prediction struct {
-	key        [16]byte // the fingerprint of the call, or hashHome
-	identity   function.Identity
-	claimsRead []string
-	attempt    *kv.Transaction
-	runTime    time.Duration
+	key         [16]byte // the fingerprint of the call, or hashHome
+	identity    function.Identity
+	claimsRead  []string
+	attempt     *kv.Transaction
+	computeTime time.Duration
 }
 
 // observeWait publishes the last run as the prediction for equal calls.
-func (e *execution) observeWait(attempt *kv.Transaction, runTime time.Duration) {
+func (e *execution) observeWait(attempt *kv.Transaction, computeTime time.Duration) {
 	if !e.hasRun || e.prediction != nil {
 		return
 	}
 	if home := e.request.Home; slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, home) }) {
-		e.prediction = &prediction{key: e.request.hashHome(), attempt: &kv.Transaction{Reads: kv.SpanSet{{Start: home}}, Writes: []kv.Pair{{Key: home}}}, runTime: runTime}
+		e.prediction = &prediction{key: e.request.hashHome(), attempt: &kv.Transaction{Reads: kv.SpanSet{{Start: home}}, Writes: []kv.Pair{{Key: home}}}, computeTime: computeTime}
 	} else {
-		e.prediction = &prediction{e.record.fingerprint, e.request.Identity, e.claimsRead, attempt, runTime}
+		e.prediction = &prediction{e.record.fingerprint, e.request.Identity, e.claimsRead, attempt, computeTime}
 	}
 	e.executor.predictions.Store(e.prediction.key, e.prediction)
 }
@@ -67,8 +67,9 @@ func (e *execution) findPrediction() *prediction {
 
 // waitAsPredicted reports whether the only member, which has not run, has joined a queue or waits for a turn.
 func (x *transaction) waitAsPredicted(predicted *prediction) bool {
-	if predicted.runTime > maxGroupRunTime {
-		x.members[0].soloAttempt, x.runTime, x.retryState = predicted.attempt, predicted.runTime, retryState{isContended: true}
+	if predicted.computeTime > maxGroupRunTime {
+		x.members[0].soloAttempt, x.computeTime, x.retryState = predicted.attempt, predicted.computeTime, retryState{isContended: true}
+		x.runTime = x.computeTime
 		x.host.Go(func() { x.scheduleAttempt(attemptPlan{}) })
 		return true
 	}

@@ -30,15 +30,21 @@ type keyQueues struct {
 // queueState is the part of a transaction that keyQueues.mutex guards.
 type queueState struct {
 	ownedKeys []uint64
+	lastRun   runSummary // with ownedKeys
 	waiters   []*member
 	isTimed   bool // keyWaitTimeout is running
+}
+
+// runSummary describes the run of an attempt.
+type runSummary struct {
+	functionName  string // of the first member
+	timePerMember time.Duration
 }
 
 // canQueue reports whether the only member of x would not delay a group.
 func (x *transaction) canQueue() bool {
 	attempt := x.attempt
-	if x.members[0].isBatchingDisabled || x.runTime > maxGroupRunTime || attempt == nil ||
-		len(attempt.Reads)+len(attempt.Writes) > maxQueuedKeyCount || attempt.GetByteCount() > maxQueuedBytes {
+	if x.members[0].isBatchingDisabled || x.computeTime > maxGroupRunTime || attempt == nil || !fitsInGroup(attempt) {
 		return false
 	}
 	frontier, overdue := x.cache.GetFrontier(), kv.SubtractDuration(attempt.Snapshot.Timestamp, keyWaitTimeout)
@@ -46,6 +52,10 @@ func (x *transaction) canQueue() bool {
 	return frontier.GetMinimum() >= overdue ||
 		!isStalled(kv.Span{Start: attempt.Requests[0].GetRoutingKey()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
 			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
+}
+
+func fitsInGroup(attempt *kv.Transaction) bool {
+	return len(attempt.Reads)+len(attempt.Writes) <= maxQueuedKeyCount && attempt.GetByteCount() <= maxQueuedBytes
 }
 
 // acquireKeysOrWait makes x the owner of the free keys that its attempt writes. If x is no group and a key that it needs
@@ -61,13 +71,18 @@ func (x *transaction) acquireKeysOrWait() {
 	defer q.mutex.Unlock()
 	if !x.isGroup() {
 		if owner := x.findOwner(x.attempt, written); owner != nil {
-			x.members[0].observeWait(x.attempt, x.runTime)
+			x.members[0].observeWait(x.attempt, x.computeTime)
 			x.joinQueue(owner, x.attempt)
 			return
 		}
 	}
 	x.releaseKeys()
 	x.acquireKeys(written)
+	x.lastRun = runSummary{x.members[0].functionName, x.computeTime / time.Duration(len(x.members))}
+	if x.turn != nil { // so that its successors can join its queue
+		x.turn.isEnded = true
+		q.advanceTurn(x.turn)
+	}
 }
 
 // joinQueue moves the only member to the waiters of owner. It requires keyQueues.mutex.
@@ -186,6 +201,7 @@ func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended boo
 	x.waiters, x.isTimed = nil, false
 	for part := range slices.Chunk(waiters, getPartSize(len(waiters), count)) {
 		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, retryState: retryState{mode: modeGroup, isContended: isContended}, stamp: stamp}
+		successor.lastRun = x.lastRun
 		successor.acquireKeys(keys)
 		successor.addWaiters(part[1:])
 		x.host.Go(func() { successor.scheduleAttempt(attemptPlan{}) })

@@ -121,7 +121,7 @@ func (x *transaction) scheduleAttempt(plan attemptPlan) {
 		m.setGrouped(x.isGroup())
 	}
 	committed, err := x.reserveKeys()
-	if err == nil {
+	if err == nil && len(x.members) > 0 {
 		err = x.chooseSnapshot(plan.snapshot, committed)
 	}
 	switch {
@@ -149,7 +149,7 @@ func (x *transaction) reserveKeys() (kv.Timestamp, error) {
 	if !x.isContended || last == nil {
 		return 0, nil
 	}
-	if err := x.awaitTurn(last); err != nil {
+	if err := x.awaitTurn(last); err != nil || len(x.members) == 0 {
 		return 0, err
 	}
 	if x.reservation != nil && x.reservation.Priority != first.priority {
@@ -163,7 +163,7 @@ func (x *transaction) reserveKeys() (kv.Timestamp, error) {
 		return 0, newLockedCause(locked)
 	case isLocked, errors.Is(err, kv.ErrConflict) && x.mergeIntoOwner(last):
 		return 0, err
-	case errors.Is(err, kv.ErrConflict) && x.turn != nil && x.runTime > maxGroupRunTime:
+	case errors.Is(err, kv.ErrConflict) && x.turn != nil && x.computeTime > maxGroupRunTime:
 		return 0, err // an unprotected run would only take a processor from the transaction that has the keys
 	default: // any other error only leaves the next attempt unprotected
 		return committed, nil

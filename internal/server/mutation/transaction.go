@@ -43,9 +43,10 @@ type operation interface {
 // member is one request, as it passes through transactions until one commits it.
 type member struct {
 	operation
-	request  kv.Request
-	priority kv.Priority
-	deadline time.Duration
+	functionName string // "" for a call of Transact
+	request      kv.Request
+	priority     kv.Priority
+	deadline     time.Duration
 	// isBatchingDisabled keeps it out of queues and groups.
 	isBatchingDisabled bool
 	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
@@ -90,6 +91,8 @@ type transaction struct {
 	attempt          *kv.Transaction
 	unconfirmedReads cache.ReadSet // if it failed, or was abandoned at a stamp which is not fresh
 	runTime          time.Duration
+	computeTime      time.Duration // runTime without the waits for storage, which the next run does not repeat
+	blocker          timedBlocker
 	commitStartTime  time.Duration
 }
 

@@ -2,6 +2,7 @@ package mutation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -19,9 +20,10 @@ type turn struct {
 }
 
 // awaitTurn returns once the earlier transactions that write keys of attempt have had their turns. Calls of Transact and
-// requests of clients do not wait for each other here, so that a burst of jobs delays a client's write by one job.
+// requests of clients do not wait for each other here, so that a burst of jobs delays a client's write by one job. It may move the
+// only member to a queue instead.
 func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
-	if x.mode != modeSolo || x.turn != nil || len(attempt.Writes) > maxQueuedKeyCount {
+	if x.mode != modeSolo || x.turn != nil || len(attempt.Writes) > maxQueuedKeyCount || x.joinQuickOwner(attempt) {
 		return nil
 	}
 	only, current := x.members[0], &turn{keys: hashWrittenKeys(attempt), started: x.host.NewSignal()}
@@ -33,9 +35,12 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 	x.turn = current
 	if x.queues.addTurn(current) {
 		x.transferKeys()
-		only.observeWait(attempt, x.runTime)
+		only.observeWait(attempt, x.computeTime)
 		if !current.started.Wait(max(0, x.getTimeout())) {
 			return kv.ErrConflict
+		}
+		if x.joinQuickOwner(attempt) {
+			return nil
 		}
 		only.priority = x.newPriority() // its age would put it ahead of the writers that have queued in storage meanwhile
 	}
@@ -43,6 +48,24 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 	queues := &x.queues
 	x.host.AfterFunc(keyWaitTimeout+x.getReservationTime(), func() { queues.endTurn(current) })
 	return nil
+}
+
+// joinQuickOwner moves the only member to the queue of an owner that runs the same function so quickly that one group can take
+// all its waiters, and reports whether there is such an owner. A pause has then made the member's run look slow.
+func (x *transaction) joinQuickOwner(attempt *kv.Transaction) bool {
+	only := x.members[0]
+	if only.isBatchingDisabled || x.computeTime <= maxGroupRunTime || x.computeTime >= minSlowRunTime || !fitsInGroup(attempt) {
+		return false
+	}
+	written := hashWrittenKeys(attempt)
+	x.queues.mutex.Lock()
+	defer x.queues.mutex.Unlock()
+	owner := x.findOwner(attempt, written)
+	if owner == nil || owner.lastRun.functionName != only.functionName || time.Duration(len(owner.waiters)+2)*owner.lastRun.timePerMember > maxGroupRunTime {
+		return false
+	}
+	x.joinQueue(owner, attempt)
+	return true
 }
 
 // addTurn reports whether added has to wait.
