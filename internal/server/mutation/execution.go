@@ -69,21 +69,8 @@ const lateRunMargin = time.Second
 // scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a caller by itself instead,
 // since they must not wait for that caller's jobs. It waits for a worker only until the last deadline of the members.
 func (e *execution) scheduleRun(x *transaction) {
-	var isTaken atomic.Bool // by the job, or by the timer
-	timer := x.host.AfterFunc(max(x.getLastDeadline()-x.host.Now(), 0), func() {
-		if !isTaken.Swap(true) {
-			x.receiveOutcome(kv.CommitResult{}, kv.ErrUnavailable)
-		}
-	})
 	isShared := x.isShared()
 	needsAdmission := x.plan.needsAdmission && !isShared
-	job := batch.JobFunc(func(w *batch.Worker) {
-		if isTaken.Swap(true) {
-			return
-		}
-		timer.Stop()
-		e.runRetry(w, x, needsAdmission)
-	})
 	route := e.executor.getRoute(batch.Continuation, &e.request)
 	switch {
 	case isShared:
@@ -93,6 +80,20 @@ func (e *execution) scheduleRun(x *transaction) {
 	case e.executor.pool.IsSlow(route.Caller):
 		x.transferKeys() // so that no later request waits for it
 	}
+	// The timer may fire at once and then owns x, so it starts after the last use of x here.
+	var isTaken atomic.Bool // by the job, or by the timer
+	timer := x.host.AfterFunc(max(x.getLastDeadline()-x.host.Now(), 0), func() {
+		if !isTaken.Swap(true) {
+			x.receiveOutcome(kv.CommitResult{}, kv.ErrUnavailable)
+		}
+	})
+	job := batch.JobFunc(func(w *batch.Worker) {
+		if isTaken.Swap(true) {
+			return
+		}
+		timer.Stop()
+		e.runRetry(w, x, needsAdmission)
+	})
 	e.executor.pool.AddTo(route, job)
 }
 
