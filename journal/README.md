@@ -9,34 +9,43 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Backup and restore](backup.md)
 - [Baseline](baseline.md)
 - [Batching on a storage node](batching.md)
+- [Bloom filters for point reads](bloom-filters.md)
 - [Long runs under faults](chaos.md)
 - [Checking a real cluster from outside](checker.md)
 - [The round trips of a contended claim](claim-round-trips.md)
 - [Clicks in live lists](clicks-in-live-lists.md)
 - [The parts of the storage client](client-components.md)
 - [The memory of clients](client-memory.md)
+- [One cluster version](cluster-version.md)
 - [The commit path, change by change](commit-path.md)
 - [Commit protocol: what a participant is, and who may abort](commit-protocol.md)
 - [Contended mutations](contended-mutations.md)
+- [Any sign of a copy makes a store wait](copied-stores.md)
 - [A dashboard that shows the cluster, and knows when it is outdated](dashboard.md)
 - [Deltas and resume tokens](deltas-and-resume.md)
+- [Deltas of rows that repeat text](deltas-of-repeated-text.md)
 - [What a deploy refuses](deploy-checks.md)
 - [Design review](design-review.md)
 - [Elections without per-region timers](elections.md)
 - [Runs of `chaos` and `hot` around the fixes to failover](failover-runs.md)
+- [One fair queue](fair-queue.md)
 - [A subscription without a first result](first-result-timeout.md)
 - [Scaling out to separate machines](fleet.md)
 - [Frontiers on the subscription server](frontiers.md)
+- [Function kinds, admin endpoints and catalog keys](function-kinds.md)
 - [Only a deploy changes the Go version](go-deploys.md)
 - [Hot writes with different results](hot-writes.md)
 - [The cost of an idle node](idle-cost.md)
 - [Refusing ambiguous files](import.md)
+- [Index kinds: unique, nested, array, and sets in a range](index-kinds.md)
 - [Measuring capacity, overload and slow nodes](instruments.md)
 - [The oracle publishes the change feed](intent-feed.md)
 - [The interval index](interval-index.md)
 - [Iterating while writing](iteration.md)
 - [Failed, long and recurring jobs](jobs.md)
 - [Large regions](large-regions.md)
+- [Large runs and large bundles](large-runs.md)
+- [Latency and herds after large regions, request homes and patching](latency-and-herd-runs.md)
 - [Telling a torn frame of the write-ahead log from a corrupt one](log-corruption.md)
 - [Queries and groups beside a region without a majority](lost-regions.md)
 - [Measuring the commit path without timed batches](measurements.md)
@@ -48,7 +57,9 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The TypeScript client's mutation queue](offline-mutations.md)
 - [Detecting an empty or old disk](old-disks.md)
 - [Certificates, alerts and units](operations.md)
+- [Relays between a large cluster and its oracle](oracle-relays.md)
 - [Feedback loops](overload.md)
+- [Patching results](patching.md)
 - [Placement](placement.md)
 - [Settings of a node's process](process-settings.md)
 - [Checking the promises of the other interfaces](promise-check.md)
@@ -72,9 +83,11 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Timeouts on slow paths](slow-paths.md)
 - [Moving clients off a slow server](slow-servers.md)
 - [What rose in the soak](soak.md)
+- [Shared subqueries](subqueries.md)
 - [Time zones and locales in TypeScript functions](time-zones.md)
 - [The transport between nodes](transport.md)
 - [The TypeScript client](typescript-client.md)
 - [Running TypeScript functions fast](typescript-runtime.md)
+- [Traces of TypeScript queries](typescript-traces.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)
 - [What cannot be verified is refused](unverifiable-input.md)

@@ -44,6 +44,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [After a crash soon after two address changes, a majority served nothing](cluster-info-not-synced.md)
 - [A cold query never finished if storage was over 400 ms away](cold-query-on-long-round-trip.md)
 - [Frequent changes of leader stopped the collection of versions](collection-restarts-with-leader.md)
+- [Commands gave up before their timeout](commands-give-up-before-their-timeout.md)
 - [A commit during a run was late without a stale notice](commit-during-run-late-without-stale.md)
 - [A committed mutation was reported as rejected](committed-mutation-reported-rejected.md)
 - [Two backups to one location both succeeded](concurrent-backups-overwrite.md)
@@ -67,6 +68,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`node decommission` counted a dead node as remaining](decommission-counts-dead-node.md)
 - [`node decommission` approved a node that had rejoined as a new store](decommission-reports-replaced-store.md)
 - [Default values and the body used separate copies of a parameter](default-parameter.md)
+- [Proxies with their defaults broke commands and pages](default-proxies-break-commands.md)
 - [Listeners that defer their work start the next stale state (open)](deferred-listeners-loop-stale.md)
 - [An aborted lock in the job queue put the only server on standby](deferred-lock-causes-standby.md)
 - [A Go server that is delayed before its first write replaces a later build of 9c81c87](delayed-first-write-replaces-later-old-version.md)
@@ -292,11 +294,13 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A run waited for a lock on a key that it had only prefetched](prefetch-waits-for-unread-lock.md)
 - [The cancellation of presumed mutations was lost](presumed-cancellation-is-lost.md)
 - [The only client of an isolated server can stay for seconds if another server is isolated too](probe-repeats-isolated-server.md)
+- [Providers' keys were dropped for their metadata](provider-keys-dropped-for-metadata.md)
 - [Keys that were fetched over plain HTTP verified tokens](provider-keys-redirect-to-http.md)
 - [Compilation took quadratic time](quadratic-compilation.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](range-until-now-starves.md)
+- [The client never connected in React Native](react-native-globals.md)
 - [A readiness check delayed the exit of a stopped server](readiness-check-delays-exit.md)
 - [The callbacks that ended a stale state started the next one](recovery-callbacks-loop-stale.md)
 - [A recurring job ran twice after a pause that began with its run](recurring-job-runs-twice-after-pause.md)
@@ -379,7 +383,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Stopping one `--rollback` server in the first Go upgrade ended the other](stopped-peer-ends-rollback.md)
 - [A seed kept its vote after it had stopped](stopped-seed-keeps-its-vote.md)
 - [Clients avoided a healthy server for a minute after an outage of storage](storage-outage-sheds-clients.md)
-- [A damaged store of an earlier release opened unchecked (partly open)](store-without-inventory.md)
+- [A damaged store of an earlier release opened unchecked](store-without-inventory.md)
 - [Rows between two stray quotes were dropped](stray-quotes-drop-rows.md)
 - [10,000 tables could not be deployed](table-limit-unreachable.md)
 - [An IP address set a file's decimal separator](text-cell-sets-decimal-separator.md)
