@@ -19,3 +19,4 @@
 
 - **Cost:** On a busy client, results that do not change stay stale for longer, as in the last row.
 - **Tests:** `TestRecoveryBesideBusyCallbacksStartsNoOtherStaleState`, `TestSlowStaleCallbacksDoNotPostponeTheRecovery`.
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.

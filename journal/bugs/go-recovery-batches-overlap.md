@@ -25,3 +25,4 @@
   - Two round trips of 950 ms reach the limit of 1.9 s by themselves. With slow callbacks, a label that takes 700 ms does so from 640 ms, and one of 1.5 s from 550 ms.
   - An update behind an `Unchanged` callback of over 1.05 s must be marked stale, and the end of that mark is another such callback.
 - **Tests:** `TestRecoveryWithoutWritesEnds` (720 cases of the grid), `TestRecoveryBesideWritesEnds`, `TestKnownIssueRecoveryOnAVerySlowPathDoesNotEnd`, `TestKnownIssueSlowRecoveryBesideWritesDoesNotEnd`.
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.

@@ -7,3 +7,4 @@
   Any limit that leaves the client its 1.05 s is below the time of an ordinary herd or failover, so `stale` would no longer tell a late result from a timely one. It was not kept.
 - **Rejected** by argument. Withholding a socket's output while one of its updates is 0.9 s old delays its other subscriptions. A shorter silence needs several times as many heartbeats.
 - **Open.** A new line could tell the client early that an update is pending, so that the client's own clock marks it. That changes the protocol and both clients: `TestKnownIssueDelaysOfAServerAndOfItsSilenceAddUp`.
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.

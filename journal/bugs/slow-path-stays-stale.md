@@ -12,3 +12,4 @@
 - **Cause:** The client detects a backlog by a ping that takes over 1.05 s, and ends the mark only after a faster one. Release 9c81c87 detects no backlog.
 - **Open:** No fix was tried. A ping cannot distinguish a long path from a backlog, so an allowance for the path would let results count as current beyond 2 s.
 - **Test:** silence.test.ts, the expected failure "results stay stale at a round trip of 1.1 s".
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.

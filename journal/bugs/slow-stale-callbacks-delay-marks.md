@@ -16,3 +16,4 @@
   The last mark is due at t + 2 s, so the first must start by t + 2 s − (n − 1) × d. In the test that is 1.9 s before the fault, when the client has seen nothing but a healthy connection.
   It would have to keep all but 1 + 2 s / d results stale at all times. The bound can be met only with a new interface, such as a method that reports staleness to any goroutine, or one callback for all subscriptions.
 - **Test.** `TestKnownIssueSlowStaleCallbacksDelayOtherMarks`.
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.
