@@ -255,7 +255,7 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 	case state == wire.StoreRecord_REPLACED:
 		return
 	case !node.IsLive:
-		h.addProblem("node %s has been silent for %.1f s", node.Address, float64(node.SilenceMillis)/1000)
+		h.addProblem("node %s has been silent for %.1f s%s", node.Address, float64(node.SilenceMillis)/1000, describeRemoval(node))
 		return
 	case store.Report.IsDiskUnverified:
 		h.addProblem("node %s waits for its peers to verify its disk", node.Address)
@@ -278,4 +278,13 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 			h.addProblem("a frontier is held %d ms back by %s", holder.LagMillis, holder.Description)
 		}
 	}
+}
+
+// describeRemoval tells how to remove a silent node that is in service. Only an operator knows whether it will return: a node that starts
+// elsewhere with an empty or outdated disk is a new node, and says nothing about the one at the old address.
+func describeRemoval(node *Node) string {
+	if !node.IsInService() {
+		return ""
+	}
+	return fmt.Sprintf("; if no node will run at that address again, run `readset node decommission %s`", node.Address)
 }

@@ -44,7 +44,7 @@ func TestAssessNamesFrontierHolders(t *testing.T) {
 	}, cluster.FrontierHolders)
 	require.Equal(t, []string{
 		"a frontier is held 3000 ms back by transaction 5-0000000000000001 in region 2",
-		"node n3 has been silent for 4.0 s",
+		"node n3 has been silent for 4.0 s; if no node will run at that address again, run `readset node decommission n3`",
 		"1 of 3 regions have no leader",
 		"3 of 3 regions have fewer than 3 live replicas",
 	}, cluster.Problems)
