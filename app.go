@@ -18,8 +18,8 @@
 //	}
 //
 // Rows, arguments and results use the struct tags of encoding/json. A query must be a pure function
-// of its context and arguments: it is re-run only when a row that it read changes, and its result
-// is shared among callers.
+// of its context and arguments: it is re-run only when a row or a time that it read changes, and its
+// result is shared among callers.
 package readset
 
 import (

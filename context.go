@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
+
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -20,6 +22,12 @@ type Context interface {
 	// GetClaim decodes a claim of the caller's token into target, and reports whether it exists.
 	// Subscribers share a run of a query as long as they agree on the claims that it read.
 	GetClaim(name string, target any) (exists bool, err error)
+	// IsPast reports whether the time of the database has reached instant. A query runs again when the answer changes, and a
+	// mutation commits only at a timestamp at which the answer holds.
+	IsPast(instant time.Time) bool
+	// TruncatedNow returns the time of the database in UTC, rounded down to a multiple of granularity since the Unix epoch. It is part of
+	// the read set, like IsPast. It panics unless granularity is a positive multiple of a millisecond.
+	TruncatedNow(granularity time.Duration) time.Time
 
 	getRun() *run
 }
@@ -57,6 +65,23 @@ func (c *QueryContext) GetClaim(name string, target any) (exists bool, err error
 		return true, fmt.Errorf("claim %q: %w", name, err)
 	}
 	return true, nil
+}
+
+// IsPast implements Context.
+func (c *QueryContext) IsPast(instant time.Time) bool {
+	const maxSeconds = 1 << 40 // beyond every timestamp, and within the range of UnixMicro
+	seconds := max(-1, min(instant.Unix(), maxSeconds))
+	microseconds := seconds*1e6 + int64(instant.Nanosecond()+999)/1000
+	return c.getRun().call.Snapshot.GetClock().IsPast(kv.Timestamp(max(0, microseconds)))
+}
+
+// TruncatedNow implements Context.
+func (c *QueryContext) TruncatedNow(granularity time.Duration) time.Time {
+	if granularity <= 0 || granularity%time.Millisecond != 0 {
+		panic(fmt.Sprintf("readset: the granularity of TruncatedNow is %v, and must be a positive multiple of 1ms", granularity))
+	}
+	rounded := c.getRun().call.Snapshot.GetClock().RoundDown(kv.Timestamp(granularity.Microseconds()))
+	return time.UnixMicro(int64(rounded)).UTC()
 }
 
 // getRun panics if the run is void. The function has then ignored the error that said so, and

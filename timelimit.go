@@ -115,3 +115,5 @@ func (s *timedSnapshot) Prefetch(keys [][]byte) error {
 	defer s.endRead(chargedTime)
 	return s.inner.Prefetch(keys)
 }
+
+func (s *timedSnapshot) GetClock() *function.Clock { return s.inner.GetClock() }

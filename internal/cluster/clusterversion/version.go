@@ -26,6 +26,8 @@ const (
 	Relays
 	// RequestHomes adds request ids with a home, whose records are stored beside rows.
 	RequestHomes
+	// Expiry adds transactions that commit only below a timestamp, values that expire, and queries that read the clock.
+	Expiry
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -54,6 +54,7 @@ var (
 	ErrConflict       = errors.New("transaction conflicts with another")
 	ErrKeyExists      = errors.New("a key that the transaction expected to be absent exists")
 	ErrCatalogChanged = errors.New("catalog version changed")
+	ErrTooLate        = errors.New("the commit timestamp is not below the transaction's ValidUntil")
 	ErrSnapshotTooOld = errors.New("snapshot is below the garbage collection bound")
 	ErrUnavailable    = errors.New("storage is unavailable")
 	ErrOverloaded     = errors.New("storage is overloaded")
@@ -72,7 +73,7 @@ func (e *LockedError) Error() string {
 	return fmt.Sprintf("a transaction in doubt has locked key %q", e.Key)
 }
 
-// ReadRange asks for the live pairs of Span.
+// ReadRange asks for the live pairs of Span. A value that will expire has its stored form; see SplitExpiry.
 type ReadRange struct {
 	Span    Span
 	Reverse bool
@@ -80,6 +81,8 @@ type ReadRange struct {
 	// IgnoresLocks reads as if the transactions that still lock keys at the stamp had aborted. The result is exact only if
 	// it has no LockedKeys.
 	IgnoresLocks bool
+	// IncludesExpired also returns the values that have expired at the stamp, as far as storage has not yet removed them.
+	IncludesExpired bool
 	// CanSkip lets Store.Read leave this range unread once its other results have MinBytesBeforeSkip. A caller that
 	// does not know the sizes of many values can so bound its memory.
 	CanSkip bool
@@ -131,6 +134,8 @@ type Transaction struct {
 	Reads      SpanSet
 	Writes     []Pair   // sorted, with distinct keys
 	AbsentKeys [][]byte // sorted; each is among Writes
+	// ValidUntil, unless 0, is above the commit timestamp. It requires clusterversion.Expiry.
+	ValidUntil Timestamp
 	// Requests get consecutive timestamps, in this order. The writes of all have the last one, and no stamp
 	// lies between two of them.
 	Requests []Request

@@ -147,6 +147,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 				part.ParticipantCount = uint32(len(participants))
 			}
 			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
+			part.ValidUntil = transaction.ValidUntil
 			part.WallClockMillis = uint64(a.host.WallClock().UnixMilli())
 			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
 		}

@@ -237,6 +237,7 @@ var errorsByCode = map[wire.Failure_Code]error{
 	wire.Failure_CONFLICT:         kv.ErrConflict,
 	wire.Failure_KEY_EXISTS:       kv.ErrKeyExists,
 	wire.Failure_CATALOG_CHANGED:  kv.ErrCatalogChanged,
+	wire.Failure_TOO_LATE:         kv.ErrTooLate,
 	wire.Failure_SNAPSHOT_TOO_OLD: kv.ErrSnapshotTooOld,
 	wire.Failure_REQUEST_EXPIRED:  kv.ErrRequestExpired,
 	wire.Failure_OVERLOADED:       kv.ErrOverloaded,

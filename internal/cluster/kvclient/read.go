@@ -140,8 +140,8 @@ func (r *reader) startReads() {
 		body.Ranges = append(body.Ranges, &wire.ReadRange{
 			Span:         wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
 			Reverse:      readRange.Reverse,
-			IgnoresLocks: readRange.IgnoresLocks,
-			Limit:        uint32(min(max(readRange.Limit, 0), 1<<30)),
+			IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
+			Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),
 		})
 		return true
 	})

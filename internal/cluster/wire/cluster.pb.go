@@ -475,12 +475,13 @@ func (x *StoreRecord) GetState() StoreRecord_State {
 
 // SnapshotProtection keeps the versions that a read at timestamp needs, until the oracle passes expiry.
 type SnapshotProtection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Expiry        uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Expiry           uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	KeepsOnlyExpired bool                   `protobuf:"varint,4,opt,name=keeps_only_expired,json=keepsOnlyExpired,proto3" json:"keeps_only_expired,omitempty"` // it keeps the values that expire above timestamp, and no overwritten or deleted versions
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotProtection) Reset() {
@@ -532,6 +533,13 @@ func (x *SnapshotProtection) GetExpiry() uint64 {
 		return x.Expiry
 	}
 	return 0
+}
+
+func (x *SnapshotProtection) GetKeepsOnlyExpired() bool {
+	if x != nil {
+		return x.KeepsOnlyExpired
+	}
+	return false
 }
 
 // SystemRequest changes the state of the system region. Each is safe to repeat. Answer: Done.
@@ -1745,11 +1753,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\f\n" +
-	"\bREPLACED\x10\x03\"Z\n" +
+	"\bREPLACED\x10\x03\"\x88\x01\n" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xcf\x04\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\x12,\n" +
+	"\x12keeps_only_expired\x18\x04 \x01(\bR\x10keepsOnlyExpired\"\xcf\x04\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +

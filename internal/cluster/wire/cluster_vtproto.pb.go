@@ -133,6 +133,7 @@ func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
+	r.KeepsOnlyExpired = m.KeepsOnlyExpired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -914,6 +915,16 @@ func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsOnlyExpired {
+		i--
+		if m.KeepsOnlyExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Expiry != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
@@ -2174,6 +2185,9 @@ func (m *SnapshotProtection) SizeVT() (n int) {
 	}
 	if m.Expiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expiry))
+	}
+	if m.KeepsOnlyExpired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3491,6 +3505,26 @@ func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOnlyExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOnlyExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -367,13 +367,14 @@ func (x *Read) GetRequiredConfirmation() uint64 {
 }
 
 type ReadRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Reverse       bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	IgnoresLocks  bool                   `protobuf:"varint,4,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Span            *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Reverse         bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit           uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	IgnoresLocks    bool                   `protobuf:"varint,4,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
+	IncludesExpired bool                   `protobuf:"varint,30,opt,name=includes_expired,json=includesExpired,proto3" json:"includes_expired,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRange) Reset() {
@@ -430,6 +431,13 @@ func (x *ReadRange) GetLimit() uint32 {
 func (x *ReadRange) GetIgnoresLocks() bool {
 	if x != nil {
 		return x.IgnoresLocks
+	}
+	return false
+}
+
+func (x *ReadRange) GetIncludesExpired() bool {
+	if x != nil {
+		return x.IncludesExpired
 	}
 	return false
 }
@@ -582,12 +590,13 @@ const file_data_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
-	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\x83\x01\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xae\x01\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
-	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\":\n" +
+	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\x12)\n" +
+	"\x10includes_expired\x18\x1e \x01(\bR\x0fincludesExpired\":\n" +
 	"\tReadReply\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"\x9b\x01\n" +
 	"\n" +

@@ -156,6 +156,7 @@ func (m *ReadRange) CloneVT() *ReadRange {
 	r.Reverse = m.Reverse
 	r.Limit = m.Limit
 	r.IgnoresLocks = m.IgnoresLocks
+	r.IncludesExpired = m.IncludesExpired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -565,6 +566,18 @@ func (m *ReadRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesExpired {
+		i--
+		if m.IncludesExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IgnoresLocks {
 		i--
 		if m.IgnoresLocks {
@@ -852,6 +865,9 @@ func (m *ReadRange) SizeVT() (n int) {
 	}
 	if m.IgnoresLocks {
 		n += 2
+	}
+	if m.IncludesExpired {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1744,6 +1760,26 @@ func (m *ReadRange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresLocks = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,7 @@ const (
 	Failure_UNAVAILABLE      Failure_Code = 8
 	Failure_INVALID          Failure_Code = 9
 	Failure_KEY_EXISTS       Failure_Code = 10 // one of Prepare.absent_keys has a value
+	Failure_TOO_LATE         Failure_Code = 30 // the timestamp is not below Prepare.valid_until
 )
 
 // Enum value maps for Failure_Code.
@@ -51,6 +52,7 @@ var (
 		8:  "UNAVAILABLE",
 		9:  "INVALID",
 		10: "KEY_EXISTS",
+		30: "TOO_LATE",
 	}
 	Failure_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -64,6 +66,7 @@ var (
 		"UNAVAILABLE":      8,
 		"INVALID":          9,
 		"KEY_EXISTS":       10,
+		"TOO_LATE":         30,
 	}
 )
 
@@ -990,14 +993,14 @@ const file_message_proto_rawDesc = "" +
 	"\x0eadoption_state\x18= \x01(\v2\x16.readset.AdoptionStateH\x00R\radoptionStateB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xfc\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\x8a\x03\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.readset.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x19\n" +
 	"\bis_final\x18\x04 \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
-	"locked_key\x18\x05 \x01(\fR\tlockedKey\"\xca\x01\n" +
+	"locked_key\x18\x05 \x01(\fR\tlockedKey\"\xd8\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1013,7 +1016,8 @@ const file_message_proto_rawDesc = "" +
 	"\aINVALID\x10\t\x12\x0e\n" +
 	"\n" +
 	"KEY_EXISTS\x10\n" +
-	"B2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"\x12\f\n" +
+	"\bTOO_LATE\x10\x1eB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_message_proto_rawDescOnce sync.Once

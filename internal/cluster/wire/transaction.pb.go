@@ -212,8 +212,10 @@ type Prepare struct {
 	TimeoutMillis    uint32         `protobuf:"varint,14,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`         // for the locks and the timestamp
 	WallClockMillis  uint64         `protobuf:"varint,15,opt,name=wall_clock_millis,json=wallClockMillis,proto3" json:"wall_clock_millis,omitempty"` // the coordinator's time of day, or 0
 	LeaseMillis      uint32         `protobuf:"varint,17,opt,name=lease_millis,json=leaseMillis,proto3" json:"lease_millis,omitempty"`               // see RenewLease
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, a participant refuses a grant at or above it. Each must, since the largest grant is the commit timestamp.
+	ValidUntil    uint64 `protobuf:"varint,30,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -361,6 +363,13 @@ func (x *Prepare) GetWallClockMillis() uint64 {
 func (x *Prepare) GetLeaseMillis() uint32 {
 	if x != nil {
 		return x.LeaseMillis
+	}
+	return 0
+}
+
+func (x *Prepare) GetValidUntil() uint64 {
+	if x != nil {
+		return x.ValidUntil
 	}
 	return 0
 }
@@ -1475,7 +1484,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xff\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa0\x05\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1497,7 +1506,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0ftimestamp_count\x18\r \x01(\rR\x0etimestampCount\x12%\n" +
 	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\x12*\n" +
 	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\x12!\n" +
-	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\"E\n" +
+	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\x12\x1f\n" +
+	"\vvalid_until\x18\x1e \x01(\x04R\n" +
+	"validUntil\"E\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xd5\x01\n" +

@@ -73,6 +73,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.TimeoutMillis = m.TimeoutMillis
 	r.WallClockMillis = m.WallClockMillis
 	r.LeaseMillis = m.LeaseMillis
+	r.ValidUntil = m.ValidUntil
 	if rhs := m.Reads; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -646,6 +647,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ValidUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidUntil))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LeaseMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseMillis))
@@ -1846,6 +1854,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.LeaseMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseMillis))
 	}
+	if m.ValidUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValidUntil))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2850,6 +2861,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaseMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidUntil", wireType)
+			}
+			m.ValidUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidUntil |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

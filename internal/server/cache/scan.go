@@ -9,6 +9,8 @@ import (
 const (
 	readAheadPairCount = 32
 	maxFillPairCount   = 8192
+	// minUncachedExpiredCount is the number of expired pairs from which a scan is worth a new read of storage.
+	minUncachedExpiredCount = 256
 )
 
 // scan is the progress of one Snapshot.Scan.
@@ -17,6 +19,7 @@ type scan struct {
 	reverse       bool
 	expectedCount int
 	visitedCount  int
+	expiredCount  int
 }
 
 // Scan implements function.Snapshot.
@@ -38,10 +41,18 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 			span = s.trimToVisited(span, lastKey, reverse)
 		}
 		s.recordSpan(span)
+		if progress.expiredCount >= max(minUncachedExpiredCount, progress.visitedCount) {
+			s.cache.uncacheRange(span)
+		}
 		s.openScans = s.openScans[:outerLength]
 	}()
 	visitPair := func(key, value []byte) bool {
 		lastKey = key
+		value = s.clock.ReadValue(key, value)
+		if value == nil {
+			progress.expiredCount++
+			return true
+		}
 		progress.visitedCount++
 		return s.countPair(key, value) && visit(key, value)
 	}
@@ -59,6 +70,13 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 	}
 	isComplete = true
 	return s.err
+}
+
+// uncacheRange drops the pairs of span. No write removes an expired pair from the cache, but a read of storage omits it.
+func (c *Cache) uncacheRange(span kv.Span) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.segments.replaceRange(span, nil, usedByTransaction)
 }
 
 // trimToVisited returns the part of span up to and including lastKey, valid until the next call.

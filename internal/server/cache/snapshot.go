@@ -89,6 +89,7 @@ type Snapshot struct {
 // runState is the part of a Snapshot that has no memory to reuse.
 type runState struct {
 	options  Options
+	clock    function.Clock
 	level    usageLevel
 	deadline time.Duration
 	// isFullyResolved caches that the whole key space has reached the snapshot.
@@ -122,6 +123,7 @@ func (s *Snapshot) Begin(options Options) {
 	s.clearPrefetched()
 	s.runState = runState{
 		options:         options,
+		clock:           function.Clock{Timestamp: options.At.Timestamp},
 		level:           usedByTransaction,
 		deadline:        host.Forever,
 		reservedBytes:   reservationStepBytes,
@@ -153,6 +155,9 @@ func (s *Snapshot) clearPrefetched() {
 
 // Err returns the error that voided the run, or nil.
 func (s *Snapshot) Err() error { return s.err }
+
+// GetClock implements function.Snapshot. The clock is valid until the next Begin.
+func (s *Snapshot) GetClock() *function.Clock { return &s.clock }
 
 // GetReadSet returns the spans read so far. It is valid until the next Begin.
 func (s *Snapshot) GetReadSet() ReadSet {
@@ -200,7 +205,7 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	if !s.countPair(key, value) {
 		return nil, s.err
 	}
-	return value, nil
+	return s.clock.ReadValue(key, value), nil
 }
 
 // findValue records key and returns its value, unless it fails the snapshot.

@@ -58,7 +58,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return Deployment{}, newRefusal("%v", err)
 	}
 	if versioned, hasMinimum := code.(versionedCode); hasMinimum && c.Store.GetClusterVersion() < versioned.GetMinClusterVersion() {
-		return Deployment{}, newRefusal("a bundle of this size needs cluster version %d; finish the upgrade of the cluster, and deploy again", versioned.GetMinClusterVersion())
+		return Deployment{}, newRefusal("the size or the features of this bundle need cluster version %d; finish the upgrade of the cluster, and deploy again", versioned.GetMinClusterVersion())
 	}
 	deployed := newComponent(hashContent(bundle), code)
 	var chunks []kv.Pair

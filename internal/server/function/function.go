@@ -13,7 +13,7 @@ import (
 
 // Snapshot reads the key space at one timestamp and records the read set. Calls may block on
 // storage. After an error the run is void, whatever the function does next. Keys and values that
-// it returns are immutable; it copies the keys and spans that it keeps.
+// it returns are immutable; it copies the keys and spans that it keeps. Values pass through Clock.ReadValue.
 type Snapshot interface {
 	// Get returns the value of key, or nil if it is absent.
 	Get(key []byte) ([]byte, error)
@@ -26,6 +26,8 @@ type Snapshot interface {
 	Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error
 	// Prefetch loads the uncached keys in one storage round trip, and records nothing.
 	Prefetch(keys [][]byte) error
+	// GetClock returns the clock of the run, which starts at the timestamp of the snapshot.
+	GetClock() *Clock
 }
 
 // Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous

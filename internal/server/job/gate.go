@@ -134,3 +134,5 @@ func (p *pass) Scan(span kv.Span, reverse bool, expectedCount int, visit func(ke
 func (p *pass) Prefetch(keys [][]byte) error {
 	return p.read(func() error { return p.snapshot.Prefetch(keys) })
 }
+
+func (p *pass) GetClock() *function.Clock { return p.snapshot.GetClock() }

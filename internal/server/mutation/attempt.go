@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
+
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -96,7 +98,10 @@ func (x *transaction) runMembers(snapshot *cache.Snapshot, worker *batch.Worker,
 	if err = cmp.Or(snapshot.CheckAssumptions(), err); err != nil {
 		return nil, err
 	}
-	attempt.Reads = collectReads(snapshot)
+	attempt.Reads, attempt.ValidUntil = collectReads(snapshot), snapshot.GetClock().ValidUntil
+	if attempt.ValidUntil != 0 && x.store.GetClusterVersion() < clusterversion.Expiry {
+		return nil, function.NewError(errorcode.Unavailable, "a mutation that depends on time needs cluster version %d; finish the upgrade of the cluster", clusterversion.Expiry)
+	}
 	if byteCount := attempt.GetByteCount(); byteCount > kv.MaxTransactionBytes {
 		return nil, function.NewError(errorcode.LimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", byteCount, kv.MaxTransactionBytes)
 	}

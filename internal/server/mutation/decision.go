@@ -32,7 +32,7 @@ func classifyRetry(err error) string {
 		return retryKeyExists
 	case errors.Is(err, errDuplicate):
 		return retryDuplicate
-	case errors.Is(err, kv.ErrCatalogChanged), errors.Is(err, kv.ErrSnapshotTooOld), errors.Is(err, errUnconfirmed):
+	case errors.Is(err, kv.ErrCatalogChanged), errors.Is(err, kv.ErrSnapshotTooOld), errors.Is(err, kv.ErrTooLate), errors.Is(err, errUnconfirmed):
 		return retryStale
 	case errors.Is(err, kv.ErrUnavailable), isStalled, isLocked:
 		return retryUnavailable

@@ -404,3 +404,5 @@ func TestRepliesEqualASerialExecution(t *testing.T) {
 		})
 	}
 }
+
+func (mapSnapshot) GetClock() *function.Clock { return &function.Clock{} }

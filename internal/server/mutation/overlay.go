@@ -46,7 +46,7 @@ func (o *overlay) getValue(key []byte, getFromBase func([]byte) ([]byte, error))
 	case len(write.Value) == 0:
 		return nil, nil
 	}
-	return write.Value, nil
+	return o.GetClock().ReadValue(key, write.Value), nil
 }
 
 // Scan implements function.Snapshot.
@@ -54,7 +54,7 @@ func (o *overlay) Scan(span kv.Span, reverse bool, expectedCount int, visit func
 	var pending []kv.Pair // in scan order
 	o.writes.Ascend(kv.Pair{Key: span.Start}, func(write kv.Pair) bool {
 		if span.Contains(write.Key) {
-			pending = append(pending, write)
+			pending = append(pending, kv.Pair{Key: write.Key, Value: o.GetClock().ReadValue(write.Key, write.Value)})
 		}
 		return span.Contains(write.Key)
 	})

@@ -46,7 +46,7 @@ func (x *transaction) buildRefusal(refusal *function.Error, runError error, snap
 	if x.isStampFresh {
 		return attempt, nil // it writes nothing, so it is serialized at its snapshot
 	}
-	attempt.Reads = collectReads(snapshot)
+	attempt.Reads, attempt.ValidUntil = collectReads(snapshot), snapshot.GetClock().ValidUntil
 	if snapshot.Err() != nil || attempt.GetByteCount() > kv.MaxTransactionBytes {
 		return nil, errUnconfirmed
 	}
@@ -72,7 +72,8 @@ func (x *transaction) validateAttempt() (kv.CommitResult, error) {
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
 	snapshot.Begin(cache.Options{At: fresh, Timeout: timeout})
-	if fresh.CatalogVersion != x.stamp.CatalogVersion || !snapshot.IsUnchangedSince(x.unconfirmedReads, x.stamp.Timestamp) {
+	isTooLate := x.attempt.ValidUntil != 0 && fresh.Timestamp >= x.attempt.ValidUntil
+	if isTooLate || fresh.CatalogVersion != x.stamp.CatalogVersion || !snapshot.IsUnchangedSince(x.unconfirmedReads, x.stamp.Timestamp) {
 		return kv.CommitResult{}, errUnconfirmed
 	}
 	return kv.CommitResult{Timestamp: fresh.Timestamp}, nil

@@ -29,7 +29,8 @@ type History interface {
 	PeekRange(span kv.Span, reverse bool, at kv.Timestamp, visit func(key, stored []byte) bool) (isKnown bool)
 }
 
-// Request asks for the result of a query at To, given its Result and Trace at From.
+// Request asks for the result of a query at To, given its Result and Trace at From. To must be below the
+// function.Clock.ValidUntil of that result.
 type Request struct {
 	History  History
 	From, To kv.Timestamp
@@ -50,14 +51,17 @@ type Obstacle struct {
 type Patcher struct {
 	// Trace belongs to the result of the last successful Apply.
 	Trace Trace
+	// ValidUntil is the first expiry among the rows that the last Apply has compared, or 0.
+	ValidUntil kv.Timestamp
 	// Obstacle is why the last Apply has failed.
 	Obstacle Obstacle
 
-	pairs     []kv.Pair // of one read: at Request.From, then at Request.To
-	pairLimit int
-	visit     func(key, stored []byte) bool // appendPair, bound once
-	changes   []change
-	result    []byte
+	pairs         []kv.Pair // of one read: at Request.From, then at Request.To
+	pairLimit     int
+	scanTimestamp kv.Timestamp
+	visit         func(key, stored []byte) bool // appendPair, bound once
+	changes       []change
+	result        []byte
 }
 
 // change is a new value of a column that the function has not looked at.
@@ -94,7 +98,7 @@ func (p *Patcher) Apply(request *Request) (result []byte, isPatched bool) {
 		clear(p.changes)
 		p.pairs, p.changes = p.pairs[:0], p.changes[:0]
 	}()
-	p.Obstacle = Obstacle{}
+	p.Obstacle, p.ValidUntil = Obstacle{}, 0
 	holesOffset := binary.LittleEndian.Uint32(request.Trace)
 	if !p.findChanges(request, reader(request.Trace[4:holesOffset])) {
 		return nil, false
@@ -158,6 +162,7 @@ func (p *Patcher) compareRead(request *Request, span kv.Span, traced tracedRead)
 func (p *Patcher) appendPairs(history History, span kv.Span, traced tracedRead, at kv.Timestamp) bool {
 	if span.IsPoint() {
 		stored, isKnown := history.PeekValue(span.Start, at)
+		stored = p.readValue(span.Start, stored, at)
 		if stored != nil {
 			p.pairs = append(p.pairs, kv.Pair{Key: span.Start, Value: stored})
 		}
@@ -167,7 +172,7 @@ func (p *Patcher) appendPairs(history History, span kv.Span, traced tracedRead, 
 		p.visit = p.appendPair
 	}
 	isLimited := traced.flags&Limited != 0
-	p.pairLimit = len(p.pairs) + maxRowCount + 1
+	p.pairLimit, p.scanTimestamp = len(p.pairs)+maxRowCount+1, at
 	if isLimited {
 		p.pairLimit = len(p.pairs) + traced.rowCount
 	}
@@ -175,7 +180,9 @@ func (p *Patcher) appendPairs(history History, span kv.Span, traced tracedRead, 
 }
 
 func (p *Patcher) appendPair(key, stored []byte) bool {
-	p.pairs = append(p.pairs, kv.Pair{Key: key, Value: stored})
+	if content := p.readValue(key, stored, p.scanTimestamp); content != nil {
+		p.pairs = append(p.pairs, kv.Pair{Key: key, Value: content})
+	}
 	return len(p.pairs) < p.pairLimit
 }
 

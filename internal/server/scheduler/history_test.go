@@ -21,6 +21,10 @@ type referenceSnapshot struct {
 	at    kv.Stamp
 }
 
+func (s referenceSnapshot) GetClock() *function.Clock {
+	return &function.Clock{Timestamp: s.at.Timestamp}
+}
+
 func (s referenceSnapshot) Prefetch([][]byte) error { return nil }
 
 func (s referenceSnapshot) Get(key []byte) (value []byte, err error) {

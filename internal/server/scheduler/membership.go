@@ -84,6 +84,7 @@ func (s *Scheduler) removeQuery(q *query) {
 		q.retryTimer.Stop()
 	}
 	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
+	s.timers.moveTimer(q, 0)
 	s.index.Remove(q.id)
 	s.queries[q.id] = nil
 	s.freeIDs = append(s.freeIDs, q.id)

@@ -46,6 +46,9 @@ func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (
 	if len(q.trace) == 0 || !r.isResolved || functionVersion != r.functionVersion || label.CatalogVersion != r.stamp.CatalogVersion {
 		return nil, false
 	}
+	if isOutdatedAt(r.validUntil, r.stamp.Timestamp) {
+		return nil, false
+	}
 	if mismatched := q.profile.mismatchedVersion.Load(); mismatched != nil && *mismatched == functionVersion {
 		return nil, false
 	}
@@ -123,6 +126,7 @@ func (s *Scheduler) publishPatch(r *refresh, w *worker, patched []byte) {
 	q.trace = append(q.trace[:0], w.patcher.Trace...)
 	q.mutex.Lock()
 	recipients := s.setResult(q, labeled, true)
+	s.setValidity(q, chooseEarlier(r.validUntil, w.patcher.ValidUntil))
 	q.mutex.Unlock()
 	s.metrics.rerunSeconds.Observe((s.host.Now() - r.pendingSince).Seconds())
 	s.fanOut(q, recipients, labeled, nil)

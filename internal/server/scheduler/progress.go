@@ -87,7 +87,9 @@ func (s *Scheduler) computeProgress(last *Progress) *Progress {
 	const maxSampleCount = int(staleDelay / oracleProbePeriod)
 	samples := append(slices.Clone(last.samples[max(0, len(last.samples)+1-maxSampleCount):]), *s.lastProbe.Load())
 	// A deploy up to the newest sample makes every query pending. A commit up to frontier has raised changedAt.
-	s.observeCatalog(s.store.GetNewestStamp())
+	newest := s.store.GetNewestStamp()
+	s.observeCatalog(newest)
+	s.refreshOutdated(newest)
 	frontier := s.cache.GetFrontier()
 	resolved := frontier.GetMinimum()
 	next := &Progress{number: last.number + 1, samples: samples}

@@ -64,6 +64,7 @@ type query struct {
 	mutex sync.Mutex
 	membership
 	resultState
+	validity
 	schedule
 	retryTimer host.Timer // in the state backingOff
 

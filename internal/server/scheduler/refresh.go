@@ -29,6 +29,7 @@ type refresh struct {
 	previous        labeledResult
 	pendingSince    time.Duration
 	firstChangedAt  kv.Timestamp
+	validUntil      kv.Timestamp
 	functionVersion uint64
 	needsRun        bool
 	hasSubqueries   bool
@@ -56,7 +57,7 @@ func (q *query) RunJob(owner *batch.Worker) {
 		return
 	}
 	hasSameCode := callee.Version() == r.functionVersion && (!r.hasSubqueries || r.stamp.CatalogVersion == r.previous.label.CatalogVersion)
-	if !r.needsRun && hasSameCode {
+	if !r.needsRun && hasSameCode && !isOutdatedAt(r.validUntil, r.stamp.Timestamp) {
 		if r.isProbe {
 			s.awaitFrontier(&r, nil)
 		} else {
@@ -126,6 +127,7 @@ func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 		previous:        q.current,
 		pendingSince:    q.pendingSince,
 		firstChangedAt:  q.firstChangedAt,
+		validUntil:      q.validUntil,
 		functionVersion: q.functionVersion,
 		hasSubqueries:   q.hasSubqueries,
 		needsRun:        q.needsRun(),
@@ -254,6 +256,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	}
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
 	q.hasSubqueries = outcome.HasSubqueries
+	s.setValidity(q, w.snapshot.GetClock().ValidUntil)
 	q.recordRunTime(runTime)
 	q.mutex.Unlock()
 

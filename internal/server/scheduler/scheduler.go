@@ -9,6 +9,7 @@
 //     its label. Each commit is therefore either found in the log or matched in the index.
 //   - A result gets a higher label without a run only if the frontiers of its read set have reached
 //     that label and the query is not dirty. Commits are matched before their frontier is published.
+//   - Neither that nor a patch gives a result a label at which time has ended its validity.
 //   - The first label of a subscription is at least a stamp requested after Subscribe was called,
 //     which exceeds every label that any server sent before.
 package scheduler
@@ -62,6 +63,7 @@ type Scheduler struct {
 	defaultCaller, deliveries batch.Flow
 	subqueries                subqueryTable
 	registrar                 registrar
+	timers                    validityTimers
 	isStalled                 func(kv.Span) bool // cache.IsStalled, bound once
 
 	isClosed  atomic.Bool
@@ -120,6 +122,7 @@ func New(config Config) *Scheduler {
 	}
 	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
 	s.isStalled = s.cache.IsStalled
+	s.timers.tree = newValidityTree()
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.samples.Store(&[]*timestampSample{s.lastProbe.Load()})
 	s.probeSignal = s.host.NewSignal()

@@ -23,10 +23,11 @@ type subqueryTable [subquerySlotCount]atomic.Pointer[sharedSubquery]
 
 // sharedSubquery is immutable.
 type sharedSubquery struct {
-	key      subqueryKey
-	identity function.Identity
-	outcome  function.Outcome
-	readSet  cache.ReadSet
+	key        subqueryKey
+	identity   function.Identity
+	outcome    function.Outcome
+	readSet    cache.ReadSet
+	validUntil kv.Timestamp
 }
 
 type subqueryKey struct {
@@ -58,15 +59,19 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 		slot = w.subqueries.getSlot(&key, shared.outcome.ClaimsRead, identity)
 		shared = slot.Load()
 	}
+	clock := w.snapshot.GetClock()
 	if shared.appliesTo(&key, identity) {
+		clock.LimitValidity(shared.validUntil)
 		return shared.outcome, w.snapshot.AddReadSet(shared.readSet)
 	}
 	offset := len(w.snapshot.GetReadSet())
+	defer clock.LimitValidity(clock.ValidUntil) // of the parent, which other parents do not share
+	clock.ValidUntil = 0
 	outcome, err := run()
 	readSet := w.snapshot.GetReadSet()[offset:]
 	sizeBytes := len(key.arguments) + len(readSet) + (&Result{Value: outcome.Value, Thrown: outcome.Thrown}).GetRetainedBytes()
 	if err == nil && w.snapshot.Err() == nil && subquery.NestingError == nil && sizeBytes <= maxSharedSubqueryBytes {
-		slot.Store(&sharedSubquery{key, identity, outcome, slices.Clone(readSet)})
+		slot.Store(&sharedSubquery{key, identity, outcome, slices.Clone(readSet), clock.ValidUntil})
 	}
 	return outcome, err
 }

@@ -50,7 +50,10 @@ type fixture struct {
 	reads         []kv.Span
 	prefetchSizes []int
 	failure       error
+	clock         function.Clock
 }
+
+func (f *fixture) GetClock() *function.Clock { return &f.clock }
 
 func newFixture(t require.TestingT) *fixture {
 	definition, err := schema.ParseDefinition([]byte(testSchema))

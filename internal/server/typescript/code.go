@@ -51,6 +51,8 @@ type declaration struct {
 	Arguments   json.RawMessage     `json:"arguments"`
 	Returns     json.RawMessage     `json:"returns"` // nil if the result is not checked
 	RequestHome *schema.RequestHome `json:"requestHome"`
+	// ClockGranularityMillis is 0 unless the function is a query that may read the clock.
+	ClockGranularityMillis uint64 `json:"clockGranularityMs"`
 
 	validator, resultValidator *schema.Validator
 }
@@ -158,6 +160,9 @@ func (c *Code) GetDefinition() schema.Definition { return c.definition }
 
 // GetMinClusterVersion returns the cluster version from which every server can load the bundle.
 func (c *Code) GetMinClusterVersion() clusterversion.Version {
+	if c.hasClockGranularity() {
+		return clusterversion.Expiry
+	}
 	if c.format == compressedFormat {
 		return clusterversion.Versioned
 	}

@@ -40,7 +40,10 @@ type memorySnapshot struct {
 	roundTripCount int
 	delay          time.Duration
 	err            error
+	clock          function.Clock
 }
+
+func (s *memorySnapshot) GetClock() *function.Clock { return &s.clock }
 
 func (s *memorySnapshot) fetch(keys ...[]byte) error {
 	isMiss := false

@@ -50,6 +50,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("isAuthenticated", 0, i.isAuthenticated)
 	add("getClaim", 1, i.getClaim)
 	add("getTime", 0, i.getTime)
+	add("isPast", 1, i.isPast)
 	add("getRandom", 0, i.getRandom)
 	add("log", 2, i.writeLog)
 	add("refuse", 1, i.refuseWithMessage)
@@ -117,10 +118,6 @@ func (i *instance) checkImpure(source string) error {
 	}
 	return i.refuse(function.NewUsageError("a query cannot use %s, because its result must depend only on the database, "+
 		"its arguments and the caller; pass the value as an argument, or store it from a mutation", source))
-}
-
-func (i *instance) getTime([]quickjs.Value) (quickjs.Value, error) {
-	return quickjs.NewNumber(float64(i.call.WallClock.UnixMilli())), i.checkImpure("the current time (the clock of Date.now() and new Date())")
 }
 
 func (i *instance) getRandom([]quickjs.Value) (quickjs.Value, error) {

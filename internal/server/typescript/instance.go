@@ -259,3 +259,5 @@ func (s *waitingSnapshot) Prefetch(keys [][]byte) error {
 	defer s.vm.EndWait()
 	return s.inner.Prefetch(keys)
 }
+
+func (s *waitingSnapshot) GetClock() *function.Clock { return s.inner.GetClock() }

@@ -172,7 +172,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	ranges := make([]kv.ReadRange, 0, len(request.GetRanges()))
 	var locks []ignoredLock
 	for _, requested := range request.GetRanges() {
-		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit)}
+		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit), IncludesExpired: requested.IncludesExpired}
 		var blocker txn.Blocker
 		var isLocked bool
 		if requested.IgnoresLocks {

@@ -89,11 +89,11 @@ func (s *StoreRecord) toWire() *wire.StoreRecord {
 }
 
 func newSnapshotProtection(h *wire.SnapshotProtection) *SnapshotProtection {
-	return &SnapshotProtection{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry()}
+	return &SnapshotProtection{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry(), KeepsOnlyExpired: h.GetKeepsOnlyExpired()}
 }
 
 func (h *SnapshotProtection) toWire() *wire.SnapshotProtection {
-	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
+	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry, KeepsOnlyExpired: h.KeepsOnlyExpired}
 }
 
 // NewClusterInfo converts a description of the cluster to its stored form.

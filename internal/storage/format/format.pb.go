@@ -930,8 +930,11 @@ type Bucket struct {
 	AgedByteCount    uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
 	SweptFloor       uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"`                     // Floors.version at its last sweep
 	MaxRequestMillis uint64 `protobuf:"varint,8,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"` // of its request records, or 0 once a sweep has covered them all
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The range of timestamps at which its expiring values become garbage, as far as no sweep has covered it, or 0 and 0.
+	MinExpiry     uint64 `protobuf:"varint,30,opt,name=min_expiry,json=minExpiry,proto3" json:"min_expiry,omitempty"`
+	MaxExpiry     uint64 `protobuf:"varint,31,opt,name=max_expiry,json=maxExpiry,proto3" json:"max_expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1016,6 +1019,20 @@ func (x *Bucket) GetSweptFloor() uint64 {
 func (x *Bucket) GetMaxRequestMillis() uint64 {
 	if x != nil {
 		return x.MaxRequestMillis
+	}
+	return 0
+}
+
+func (x *Bucket) GetMinExpiry() uint64 {
+	if x != nil {
+		return x.MinExpiry
+	}
+	return 0
+}
+
+func (x *Bucket) GetMaxExpiry() uint64 {
+	if x != nil {
+		return x.MaxExpiry
 	}
 	return 0
 }
@@ -1258,6 +1275,7 @@ type Floors struct {
 	UnrecordedRequestMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_request_millis,json=unrecordedRequestMillis,proto3" json:"unrecorded_request_millis,omitempty"` // see wire.ExpireRequests
 	PinnedUntilMillis       uint64                 `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3" json:"pinned_until_millis,omitempty"`                   // the time of day until which balancing leaves the region alone
 	PinnedVoters            *PinnedVoters          `protobuf:"bytes,7,opt,name=pinned_voters,json=pinnedVoters,proto3" json:"pinned_voters,omitempty"`
+	Expiry                  uint64                 `protobuf:"varint,30,opt,name=expiry,proto3" json:"expiry,omitempty"` // sweeps remove the values that have expired at it; at most version
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1332,6 +1350,13 @@ func (x *Floors) GetPinnedVoters() *PinnedVoters {
 		return x.PinnedVoters
 	}
 	return nil
+}
+
+func (x *Floors) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
 }
 
 // PinnedVoters is the target of the last manual move.
@@ -2956,12 +2981,13 @@ func (x *StoreRecord) GetStateBeforeReplacement() int32 {
 }
 
 type SnapshotProtection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Expiry        uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Expiry           uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	KeepsOnlyExpired bool                   `protobuf:"varint,4,opt,name=keeps_only_expired,json=keepsOnlyExpired,proto3" json:"keeps_only_expired,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotProtection) Reset() {
@@ -3013,6 +3039,13 @@ func (x *SnapshotProtection) GetExpiry() uint64 {
 		return x.Expiry
 	}
 	return 0
+}
+
+func (x *SnapshotProtection) GetKeepsOnlyExpired() bool {
+	if x != nil {
+		return x.KeepsOnlyExpired
+	}
+	return false
 }
 
 // SystemState is the state of the system region.
@@ -3672,7 +3705,7 @@ const file_format_proto_rawDesc = "" +
 	"\vsweep_queue\x18\x06 \x01(\v2\x1a.readset.format.SweepQueueR\n" +
 	"sweepQueue\x12,\n" +
 	"\x12retained_log_index\x18\a \x01(\x04R\x10retainedLogIndex\x120\n" +
-	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\xd3\x02\n" +
+	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\x91\x03\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12.\n" +
 	"\x13measured_byte_count\x18\x02 \x01(\x04R\x11measuredByteCount\x122\n" +
@@ -3682,7 +3715,11 @@ const file_format_proto_rawDesc = "" +
 	"\x0faged_byte_count\x18\x06 \x01(\x04R\ragedByteCount\x12\x1f\n" +
 	"\vswept_floor\x18\a \x01(\x04R\n" +
 	"sweptFloor\x12,\n" +
-	"\x12max_request_millis\x18\b \x01(\x04R\x10maxRequestMillis\"8\n" +
+	"\x12max_request_millis\x18\b \x01(\x04R\x10maxRequestMillis\x12\x1d\n" +
+	"\n" +
+	"min_expiry\x18\x1e \x01(\x04R\tminExpiry\x12\x1d\n" +
+	"\n" +
+	"max_expiry\x18\x1f \x01(\x04R\tmaxExpiry\"8\n" +
 	"\n" +
 	"SweepQueue\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.readset.format.SpanR\x05spans\"\x91\x01\n" +
@@ -3699,14 +3736,15 @@ const file_format_proto_rawDesc = "" +
 	"\vtime_millis\x18\x01 \x01(\x04R\n" +
 	"timeMillis\x12&\n" +
 	"\x0faged_byte_count\x18\x02 \x01(\x04R\ragedByteCount\x12(\n" +
-	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xa0\x02\n" +
+	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xb8\x02\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\x12:\n" +
 	"\x19unrecorded_request_millis\x18\x04 \x01(\x04R\x17unrecordedRequestMillis\x12.\n" +
 	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\x12A\n" +
-	"\rpinned_voters\x18\a \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVotersJ\x04\b\x06\x10\a\"N\n" +
+	"\rpinned_voters\x18\a \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVoters\x12\x16\n" +
+	"\x06expiry\x18\x1e \x01(\x04R\x06expiryJ\x04\b\x06\x10\a\"N\n" +
 	"\fPinnedVoters\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12!\n" +
 	"\funtil_millis\x18\x02 \x01(\x04R\vuntilMillis\"\xe5\x03\n" +
@@ -3842,11 +3880,12 @@ const file_format_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\x05R\x05state\x12=\n" +
 	"\x18state_before_replacement\x18\x05 \x01(\x05H\x00R\x16stateBeforeReplacement\x88\x01\x01B\x1b\n" +
-	"\x19_state_before_replacement\"Z\n" +
+	"\x19_state_before_replacement\"\x88\x01\n" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xf8\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\x12,\n" +
+	"\x12keeps_only_expired\x18\x04 \x01(\bR\x10keepsOnlyExpired\"\xf8\x03\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +

@@ -329,6 +329,8 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.AgedByteCount = m.AgedByteCount
 	r.SweptFloor = m.SweptFloor
 	r.MaxRequestMillis = m.MaxRequestMillis
+	r.MinExpiry = m.MinExpiry
+	r.MaxExpiry = m.MaxExpiry
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -448,6 +450,7 @@ func (m *Floors) CloneVT() *Floors {
 	r.UnrecordedRequestMillis = m.UnrecordedRequestMillis
 	r.PinnedUntilMillis = m.PinnedUntilMillis
 	r.PinnedVoters = m.PinnedVoters.CloneVT()
+	r.Expiry = m.Expiry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1112,6 +1115,7 @@ func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
+	r.KeepsOnlyExpired = m.KeepsOnlyExpired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2151,6 +2155,20 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxExpiry))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MinExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinExpiry))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MaxRequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestMillis))
 		i--
@@ -2425,6 +2443,13 @@ func (m *Floors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Expiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PinnedVoters != nil {
 		size, err := m.PinnedVoters.MarshalToSizedBufferVT(dAtA[:i])
@@ -4083,6 +4108,16 @@ func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsOnlyExpired {
+		i--
+		if m.KeepsOnlyExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Expiry != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
 		i--
@@ -4999,6 +5034,12 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.MaxRequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRequestMillis))
 	}
+	if m.MinExpiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiry))
+	}
+	if m.MaxExpiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxExpiry))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5104,6 +5145,9 @@ func (m *Floors) SizeVT() (n int) {
 	if m.PinnedVoters != nil {
 		l = m.PinnedVoters.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Expiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Expiry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5813,6 +5857,9 @@ func (m *SnapshotProtection) SizeVT() (n int) {
 	}
 	if m.Expiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expiry))
+	}
+	if m.KeepsOnlyExpired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8168,6 +8215,44 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinExpiry", wireType)
+			}
+			m.MinExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpiry", wireType)
+			}
+			m.MaxExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8821,6 +8906,25 @@ func (m *Floors) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expiry", wireType)
+			}
+			m.Expiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Expiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12728,6 +12832,26 @@ func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOnlyExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOnlyExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

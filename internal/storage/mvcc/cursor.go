@@ -166,3 +166,8 @@ func (c *cursor) copyKey() []byte {
 func (c *cursor) getVersionBytes() int64 {
 	return int64(getUserKeyLength(c.bound) + len(c.iterator.Value()))
 }
+
+// isExpired reports whether value, a version of the current key, has expired at timestamp.
+func (c *cursor) isExpired(value []byte, timestamp kv.Timestamp) bool {
+	return kv.IsExpired(c.bound[1:], value, timestamp)
+}

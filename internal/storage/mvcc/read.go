@@ -38,6 +38,7 @@ func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange
 type scan struct {
 	cursor          *cursor
 	timestamp       kv.Timestamp
+	includesExpired bool // in the current range
 	remainingBytes  int
 	skippedKeyCount int
 	buffer          []byte
@@ -50,6 +51,7 @@ func (s *scan) isExhausted() bool {
 
 func (s *scan) read(readRange kv.ReadRange) kv.ReadResult {
 	var result kv.ReadResult
+	s.includesExpired = readRange.IncludesExpired
 	switch {
 	case !s.cursor.setSpan(readRange.Span):
 	case readRange.Span.IsPoint():
@@ -109,9 +111,9 @@ func (s *scan) shouldStop(limit int) bool {
 	return s.isExhausted() || limit > 0 && len(s.pairs) >= limit
 }
 
-// addPair adds the cursor's current key with value, unless value is empty.
+// addPair adds the cursor's current key with value, unless value is empty or has expired.
 func (s *scan) addPair(value []byte) {
-	if len(value) == 0 {
+	if len(value) == 0 || !s.includesExpired && s.cursor.isExpired(value, s.timestamp) {
 		s.skippedKeyCount++
 		return
 	}

@@ -201,6 +201,7 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 		mvcc.Put(s.disk, write, timestamp)
 		s.outdateLookups(write.Key)
 		s.countWrite(write.Key, len(write.Key)+cmp.Or(len(write.Value), deleteWeight))
+		s.recordExpiry(write, timestamp)
 		if commit.LastKey = write.Key; commit.FirstKey == nil {
 			commit.FirstKey = write.Key
 		}

@@ -335,6 +335,10 @@ func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
 		m.refuse(t, wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", stamp.CatalogVersion, t.request.CatalogVersion))
 		return
 	}
+	if validUntil := t.request.ValidUntil; validUntil != 0 && stamp.Timestamp >= validUntil {
+		m.refuse(t, wire.NewFailure(wire.Failure_TOO_LATE, "timestamp %d is not below %d, until which the transaction is valid", stamp.Timestamp, validUntil))
+		return
+	}
 	// Only a copy of a transaction that has ended can be granted a timestamp from before its locks.
 	if stamp.Timestamp <= t.lowerBound {
 		m.refuse(t, wire.NewFailure(wire.Failure_UNAVAILABLE, "timestamp %d is not above %d, at which region %d locked", stamp.Timestamp, t.lowerBound, m.State.Region.Id))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
+
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
@@ -89,6 +91,9 @@ func (w *world) runMutator() {
 		if w.config.areTablesIndependent {
 			call.Table, call.OtherTable = table, table
 		}
+		if call.Operation == application.PutExpiring || call.Operation == application.PutInTime {
+			call.Deadline = w.drawDeadline()
+		}
 		r := w.newRequest(call)
 		r.clientID = clientID
 		w.completeRequest(r)
@@ -97,6 +102,16 @@ func (w *world) runMutator() {
 		}
 	}
 	w.mutatorCount--
+}
+
+// drawDeadline returns a timestamp that often passes during a commit.
+func (w *world) drawDeadline() kv.Timestamp {
+	var newest history.FreshStamp
+	if count := len(w.history.Stamps); count > 0 {
+		newest = w.history.Stamps[count-1]
+	}
+	lead := w.DrawDuration(0, choose(w, 10*time.Millisecond, 300*time.Millisecond, 3*time.Second))
+	return newest.Stamp.Timestamp + kv.Timestamp((w.Now() - newest.StartTime + lead).Microseconds())
 }
 
 // newRequest returns the request of a new client.

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/readset/readset/internal/testing/simulation/application"
 )
 
 // scenario injects faults under the workload, and heals them all before run returns.
@@ -42,10 +44,13 @@ func listScenarios() []scenario {
 		}})
 	}
 	useRelays := func(w *world) { w.config.tuning.OracleRelayCount = choose(w, 1, 2, 2) }
+	useTime := func(w *world) { w.config.mutations, w.config.tuning = application.TimedMutations, w.drawSmallTuning() }
 	return slices.Concat(scenarios, scriptedScenarios, []scenario{
 		{name: "relays-under-minority", configure: useRelays, run: (*world).runMinorityFaults},
 		{name: "relays-under-overlapping", configure: useRelays, run: (*world).runOverlappingFaults},
 		{name: "relays-under-changes", configure: useRelays, run: (*world).runFaultsDuringChanges},
+		{name: "expiry-under-minority", configure: useTime, run: (*world).runMinorityFaults},
+		{name: "expiry-under-changes", configure: useTime, run: (*world).runFaultsDuringChanges},
 	})
 }
 

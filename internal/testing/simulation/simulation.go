@@ -243,6 +243,10 @@ func (w *world) checkReplicas() {
 	w.waitUntil("every store holds exactly the data of its replicas", func() bool {
 		w.waitUntilReplicated()
 		reads = nil
+		// These reads bypass the floors, so their stamp must stay above what sweeps remove during the wait.
+		if newest := w.history.Stamps[len(w.history.Stamps)-1].Stamp; newest.Timestamp > stamp.Timestamp {
+			stamp = newest
+		}
 		for _, report := range w.status.Regions[1:] {
 			expected := readDisk(w.findNode(report.LeaderStoreId), report.Region.GetSpan())
 			for _, n := range w.nodes {

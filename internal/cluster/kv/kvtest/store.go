@@ -144,7 +144,7 @@ func (s *Store) readRange(at kv.Timestamp, readRange kv.ReadRange) kv.ReadResult
 			}
 			return false
 		}
-		if value := findValue(versions, at); len(value) > 0 {
+		if value := findValue(versions, at); len(value) > 0 && (readRange.IncludesExpired || !kv.IsExpired(key, value, at)) {
 			result.Pairs = append(result.Pairs, kv.Pair{Key: key, Value: value})
 		}
 		return true
@@ -212,6 +212,9 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 		}
 	}
 	s.newest.Timestamp += kv.Timestamp(len(transaction.Requests))
+	if transaction.ValidUntil != 0 && s.issueStamp().Timestamp+1 >= transaction.ValidUntil {
+		return kv.CommitResult{}, kv.ErrTooLate
+	}
 	result.Timestamp = s.applyWrites(transaction.Writes)
 	for index, request := range transaction.Requests {
 		timestamp := result.Timestamp - kv.Timestamp(len(transaction.Requests)-1-index)

@@ -15,7 +15,7 @@ func (p *protocol) addLeaderSteps(s *state, a address, steps *steps) {
 		p.addPrepareSteps(s, a, steps)
 	case locked:
 		p.addRefusalStep(s, a, steps)
-		if grant := s.getParticipant(a).grant; grant != 0 {
+		if grant := s.getParticipant(a).grant; grant != 0 && !p.isTooLate(a, grant) {
 			next := *s
 			next.getLock(a).phase, next.getLock(a).lowerBound = proposed, grant-1
 			if p.propose(&next, a.regionID, a.term, entry{prepareCommand, a.id, grant}) {
@@ -38,6 +38,12 @@ func (p *protocol) addLeaderSteps(s *state, a address, steps *steps) {
 			p.add(steps, next, "leader %d.%d proposes the resolve of transaction %d", a.regionID, a.term, a.id)
 		}
 	}
+}
+
+// isTooLate reports whether the leader must refuse grant.
+func (p *protocol) isTooLate(a address, grant uint8) bool {
+	isChecked := p.defect != validityCheckedOnce || a.regionID == 0
+	return isChecked && a.id == 0 && p.validUntil != 0 && grant >= p.validUntil
 }
 
 // addPrepareSteps delivers a Prepare, or a copy of it. The coordinator may name any term, but only one.

@@ -40,6 +40,8 @@ type protocol struct {
 	footprints [transactionCount]footprint
 	budget     budget
 	entryCount uint8 // uncommitted, per region
+	// validUntil, unless 0, is above the commit timestamp of the first transaction.
+	validUntil uint8
 	defect     defect
 }
 

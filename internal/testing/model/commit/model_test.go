@@ -89,3 +89,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryParticipantMustCheckValidity(t *testing.T) {
+	checked := protocol{footprints: overwrite, budget: budget{electionCount: 1, extraGrantCount: 1}, entryCount: 1, validUntil: 3}
+	model.RequireSafe(t, &checked, goalBothCommit, goalDifferentGrants)
+	checked.defect = validityCheckedOnce
+	model.RequireViolation(t, &checked, validity)
+}

@@ -7,6 +7,7 @@ const (
 	exactReads      model.Property = "a read sees every commit at or below its timestamp"
 	serializability model.Property = "what a transaction read is unchanged up to its commit"
 	realTimeOrder   model.Property = "a commit follows those acknowledged before its start"
+	validity        model.Property = "a transaction commits below the end of its validity"
 	termination     model.Property = "a state without steps has no lock, and every commit is in the log of each participant"
 
 	goalBothCommit      = "both transactions commit"
@@ -24,6 +25,7 @@ const (
 	noGathering                  defect = "grant-before-all-have-asked"
 	prefetchedGrant              defect = "grant-before-the-transaction-starts"
 	commitAtOwnGrant             defect = "commit-at-own-grant"
+	validityCheckedOnce          defect = "only-first-participant-checks-validity"
 	prepareWithoutTerm           defect = "prepare-names-no-term"
 	refusalForgotten             defect = "refusal-forgotten"
 	refusalAfterProposal         defect = "refusal-after-proposal"
@@ -57,6 +59,9 @@ func (p *protocol) FindViolation(s *state, isTerminal bool) model.Property {
 		}
 		if timestamp != 0 && timestamp <= t.newestAtStart {
 			return realTimeOrder
+		}
+		if id == 0 && p.validUntil != 0 && timestamp >= p.validUntil {
+			return validity
 		}
 		for regionID, access := range p.footprints[id] {
 			r := &s.regions[regionID]

@@ -38,6 +38,9 @@ const (
 	Copy         Operation = "copy"         // reads OtherRow of OtherTable, then Put
 	Increment    Operation = "increment"    // adds 1 to the counter
 	Overwrite    Operation = "overwrite"    // writes a key without reading
+
+	PutExpiring Operation = "putExpiring" // Put of a row and an index entry that expire at Deadline
+	PutInTime   Operation = "putInTime"   // Put, but throws once Deadline has passed
 )
 
 // The queries.
@@ -52,7 +55,9 @@ const (
 // Mutations and Queries list the operations of each kind.
 var (
 	Mutations = []Operation{Put, Insert, Delete, Claim, InsertIfRoom, Copy, Increment, Overwrite}
-	Queries   = []Operation{GetRow, List, Counter, Dump, Personal}
+	// TimedMutations adds those that depend on time.
+	TimedMutations = append([]Operation{PutExpiring, PutExpiring, PutExpiring, PutExpiring, PutInTime, PutInTime}, Mutations...)
+	Queries        = []Operation{GetRow, List, Counter, Dump, Personal}
 )
 
 // Call is an operation and its arguments.
@@ -62,8 +67,9 @@ type Call struct {
 	OtherTable, OtherRow int
 	Limit                int // 0 means none
 	Reverse              bool
-	Tag                  int // part of each written value, and unique per mutation
-	User                 int `json:"-"` // travels in the identity
+	Deadline             kv.Timestamp `json:",omitempty"`
+	Tag                  int          // part of each written value, and unique per mutation
+	User                 int          `json:"-"` // travels in the identity
 }
 
 // GetTableSpan returns all keys of a table.
@@ -136,6 +142,15 @@ func (r *run) dispatch() {
 	switch call.Operation {
 	case Put:
 		r.putRow(call.Row, call.Group)
+	case PutExpiring:
+		r.putRow(call.Row, call.Group)
+		for index, write := range r.Writes {
+			r.Writes[index].Value = kv.AddExpiry(write.Value, call.Deadline)
+		}
+	case PutInTime:
+		if r.Result.IsThrown = r.snapshot.GetClock().IsPast(call.Deadline); !r.Result.IsThrown {
+			r.putRow(call.Row, call.Group)
+		}
 	case Insert:
 		r.insertRow()
 	case Delete:

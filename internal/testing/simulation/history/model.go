@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/readset/readset/internal/server/function"
+
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/testing/simulation/application"
 )
@@ -56,11 +58,11 @@ func (h *History) executeSerially() (*model, error) {
 	return m, nil
 }
 
-// execute returns the exact outcome of call at timestamp, and its read set.
-func (m *model) execute(call application.Call, catalogVersion uint64, timestamp kv.Timestamp) (application.Execution, []kv.Span) {
-	s := &modelSnapshot{model: m, timestamp: timestamp}
+// execute returns the exact outcome of call at timestamp, and the snapshot with its read set.
+func (m *model) execute(call application.Call, catalogVersion uint64, timestamp kv.Timestamp) (application.Execution, *modelSnapshot) {
+	s := &modelSnapshot{model: m, timestamp: timestamp, clock: function.Clock{Timestamp: timestamp}}
 	execution, _ := application.Execute(call, catalogVersion, s) // a modelSnapshot returns no error
-	return execution, s.readSet
+	return execution, s
 }
 
 // findVersion returns the newest version of key at or below timestamp, or the zero version.
@@ -82,7 +84,7 @@ func (m *model) listPairs(span kv.Span, isReverse bool, timestamp kv.Timestamp) 
 		if !span.Contains(key) {
 			break
 		}
-		if value := m.findVersion(key, timestamp).value; len(value) > 0 {
+		if value := m.findVersion(key, timestamp).value; len(value) > 0 && !kv.IsExpired(key, value, timestamp) {
 			pairs = append(pairs, kv.Pair{Key: key, Value: value})
 		}
 	}
@@ -97,18 +99,21 @@ type modelSnapshot struct {
 	model     *model
 	timestamp kv.Timestamp
 	readSet   []kv.Span
+	clock     function.Clock
 }
+
+func (s *modelSnapshot) GetClock() *function.Clock { return &s.clock }
 
 func (s *modelSnapshot) Get(key []byte) ([]byte, error) {
 	s.readSet = append(s.readSet, kv.Span{Start: key})
-	return s.model.findVersion(key, s.timestamp).value, nil
+	return s.clock.ReadValue(key, s.model.findVersion(key, s.timestamp).value), nil
 }
 
 func (s *modelSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
 
 func (s *modelSnapshot) Scan(span kv.Span, isReverse bool, _ int, visit func(key, value []byte) bool) error {
 	for _, pair := range s.model.listPairs(span, isReverse, s.timestamp) {
-		if visit(pair.Key, pair.Value) {
+		if visit(pair.Key, s.clock.ReadValue(pair.Key, pair.Value)) {
 			continue
 		}
 		if isReverse {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/server/function"
+
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/testing/simulation/application"
 )
@@ -63,12 +65,19 @@ func (h *History) findNextPushCause(m *model, subscription *Subscription, pushCo
 	}
 	push := subscription.Pushes[pushCount-1]
 	var readSet []kv.Span
+	var clock function.Clock
 	for _, call := range subscription.Calls {
-		_, spans := m.execute(call, 0, push.Label)
-		readSet = append(readSet, spans...)
+		_, snapshot := m.execute(call, 0, push.Label)
+		readSet = append(readSet, snapshot.readSet...)
+		clock.LimitValidity(snapshot.clock.ValidUntil)
 	}
 	if acknowledgement, isFound := m.findFirstWrite(readSet, push.Label); isFound {
 		dueTime, cause, isDue = acknowledgement.Time, fmt.Sprintf("commit %d was acknowledged", acknowledgement.Timestamp), true
+	}
+	for index := 0; clock.ValidUntil != 0 && index < len(h.Stamps); index++ {
+		if fresh := h.Stamps[index]; fresh.Stamp.Timestamp >= clock.ValidUntil && (!isDue || fresh.EndTime < dueTime) {
+			dueTime, cause, isDue = fresh.EndTime, fmt.Sprintf("a row expired at %d", clock.ValidUntil), true
+		}
 	}
 	for _, activation := range h.Activations {
 		if activation.CatalogVersion > push.Results[0].CatalogVersion && (!isDue || activation.Time < dueTime) {

@@ -58,6 +58,11 @@ export interface QueryCtx {
   readonly db: DatabaseReader;
   readonly auth: Auth;
   /**
+   * Returns whether the time of the database has reached `time`, a Date or milliseconds since the Unix epoch. A query
+   * runs again when the answer changes, and a mutation commits only at a timestamp at which the answer holds.
+   */
+  isPast(time: number | Date): boolean;
+  /**
    * Runs a query, which may be internal, with this function's snapshot and caller. It sees the writes of a calling
    * mutation. Queries that call it with equal arguments at one timestamp share one run, if they agree on the claims
    * that it reads.

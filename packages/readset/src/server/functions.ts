@@ -21,6 +21,7 @@ export interface FunctionDefinition<
   readonly argumentFields: FieldDescription[];
   readonly returns: ValidatorDescription | undefined;
   readonly requestHome: RequestHome | undefined;
+  readonly clockGranularityMs: number | undefined;
   readonly handler: (ctx: never, args: never) => unknown;
 }
 
@@ -60,6 +61,8 @@ export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx
         returns?: Validator<Declared, false>;
         /** Stores the record of each request beside these rows, which makes the commit faster. It changes no result. */
         requestHome?: [Kind, V] extends ["mutation", "public"] ? RequestHome<NoInfer<keyof Args & string>> : never;
+        /** Lets a query read `Date.now()`, rounded down to a multiple of this. It runs again at each multiple. */
+        clockGranularityMs?: Kind extends "query" ? number : never;
         handler: (ctx: Ctx, args: InferFields<Args>) => Result;
       }
     | ((ctx: Ctx) => Result),
@@ -76,6 +79,15 @@ function describeRequestHome(home: RequestHome | undefined, isAllowed: boolean):
   return { table, args };
 }
 
+function describeClockGranularity(granularityMs: number | undefined, kind: FunctionKind): number | undefined {
+  if (granularityMs === undefined) return undefined;
+  if (kind !== "query") refuse('only a query can have a "clockGranularityMs"');
+  if (!Number.isSafeInteger(granularityMs) || granularityMs < 1) {
+    refuse(`"clockGranularityMs" must be a positive integer, got ${String(granularityMs)}`);
+  }
+  return granularityMs;
+}
+
 function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   kind: Kind,
   visibility: V,
@@ -83,7 +95,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   return (definition, ...extra: []) => {
     refuseExtraArguments(kind, extra);
     const options = typeof definition === "function" ? { handler: definition } : definition;
-    const { args = {}, returns, requestHome, handler, ...unknownOptions } = options;
+    const { args = {}, returns, requestHome, clockGranularityMs, handler, ...unknownOptions } = options;
     if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
@@ -96,6 +108,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       argumentFields: describeFields(args),
       returns: returns && describeRequired(returns, '"returns"'),
       requestHome: describeRequestHome(requestHome, kind === "mutation" && visibility === "public"),
+      clockGranularityMs: describeClockGranularity(clockGranularityMs, kind),
       handler,
     } satisfies FunctionDefinition<Kind, V>;
   };

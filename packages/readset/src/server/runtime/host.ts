@@ -41,8 +41,9 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   isAuthenticated(): boolean;
   /** Adds the claim to those that the result depends on. */
   getClaim(name: string): JsonValue | undefined;
-  /** Milliseconds since the Unix epoch. This and `getRandom` fail a query, and are fixed in top-level code. */
+  /** Milliseconds since the Unix epoch. Top-level code gets fixed values from this and `getRandom`. */
   getTime(): number;
+  isPast(time: number): boolean;
   getRandom(): number;
   log(level: string, text: string): void;
 }

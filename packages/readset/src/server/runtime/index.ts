@@ -28,9 +28,13 @@ export function install(host: Host): [QueryCtx, MutationCtx] {
     refuseExtraArguments("runQuery", extra);
     return host.runQuery(typeof callee === "string" ? callee : callee?.functionName, args ?? {});
   };
+  const isPast: QueryCtx["isPast"] = (time, ...extra: []) => {
+    refuseExtraArguments("isPast", extra);
+    return host.isPast(typeof time === "number" || time instanceof Date ? Number(time) : NaN);
+  };
   return [
-    { db, auth, runQuery },
-    { db, auth, runQuery, scheduler: createScheduler(host) },
+    { db, auth, runQuery, isPast },
+    { db, auth, runQuery, isPast, scheduler: createScheduler(host) },
   ];
 }
 
@@ -56,8 +60,9 @@ function createScheduler(host: Host): Scheduler {
 export function describeFunctions(module: Record<string, FunctionDefinition | undefined>) {
   return Object.entries(module).flatMap(([name, definition]) => {
     if (definition?.isReadsetFunction !== true) return [];
-    const { kind, visibility, argumentFields, returns, requestHome } = definition;
-    return [{ name, kind, visibility, arguments: { type: "object", fields: argumentFields }, returns, requestHome }];
+    const { kind, visibility, argumentFields, returns, requestHome, clockGranularityMs } = definition;
+    const argumentType = { type: "object", fields: argumentFields };
+    return [{ name, kind, visibility, arguments: argumentType, returns, requestHome, clockGranularityMs }];
   });
 }
 

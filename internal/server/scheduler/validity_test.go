@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const secondMicroseconds = 1_000_000
+
+func formatSecond(call *function.Call) (function.Outcome, error) {
+	return function.Outcome{Value: fmt.Append(nil, call.Snapshot.GetClock().RoundDown(secondMicroseconds))}, nil
+}
+
+func TestQueryThatReadsTheClockRunsOnceInEachPeriod(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["second"] = &functiontest.Function{Body: formatSecond}
+		subscriber := f.subscribe(newRequest("second", ""))
+		sleepFor(5*time.Second + 2*oracleProbePeriod)
+		require.Len(t, subscriber.events, 6)
+		for index, label := range subscriber.labels {
+			require.Equal(t, strconv.FormatUint(label-label%secondMicroseconds, 10), subscriber.events[index])
+		}
+		subscriber.Close()
+		require.Empty(t, f.timers.listDue(unknownTimestamp))
+	})
+}
+
+func TestOutdatedResultIsNotRelabeledBeforeItsTimer(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		deadline := f.store.GetNewestStamp().Timestamp + 10_000
+		f.program["late"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			return function.Outcome{Value: strconv.AppendBool(nil, call.Snapshot.GetClock().IsPast(deadline))}, nil
+		}}
+		first := f.subscribe(newRequest("late", ""))
+		sleepFor(20 * time.Millisecond)
+		second := f.subscribe(newRequest("late", ""))
+		require.Equal(t, []string{"true"}, second.events)
+		require.Equal(t, []string{"false", "true"}, first.events)
+	})
+}
+
+func TestSharedSubqueryPassesOnlyItsOwnValidityToEachParent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		w, runCount := f.getWorker(&batch.Worker{}), 0
+		runParent := func(parentValidUntil kv.Timestamp) kv.Timestamp {
+			clock := w.snapshot.GetClock()
+			*clock = function.Clock{ValidUntil: parentValidUntil}
+			_, err := w.LoadOrRun(&function.Subquery{Name: "child"}, nil, func() (function.Outcome, error) {
+				runCount++
+				return function.Outcome{Value: strconv.AppendBool(nil, clock.IsPast(20))}, nil
+			})
+			require.NoError(t, err)
+			return clock.ValidUntil
+		}
+		require.Equal(t, []kv.Timestamp{10, 20, 20}, []kv.Timestamp{runParent(10), runParent(0), runParent(30)})
+		require.Equal(t, 1, runCount)
+	})
+}
+
+func TestCommitOvertakesTheQueriesOfASharedBoundary(t *testing.T) {
+	runFixtureOn(t, 1, func(t *testing.T, f *fixture) {
+		const runTime = time.Millisecond
+		boundary := f.store.GetNewestStamp().Timestamp + 10*secondMicroseconds
+		f.program["board"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			if call.Snapshot.GetClock().IsPast(boundary) {
+				time.Sleep(runTime)
+			}
+			return getValue(call)
+		}}
+		var boards []*recorder
+		for index := range 1000 {
+			boards = append(boards, f.subscribe(newRequest("board", fmt.Sprint("k", index))))
+		}
+		sleepFor(time.Until(time.UnixMicro(int64(boundary))) + 2*oracleProbePeriod)
+		require.Len(t, boards[999].events, 1, "the herd has yet to reach the last board")
+		f.write("k999", "claimed")
+		sleepFor(5 * runTime)
+		require.Equal(t, []string{"", "claimed"}, boards[999].events)
+		sleepFor(time.Second)
+		require.Len(t, boards[998].events, 2)
+	})
+}
