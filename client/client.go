@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
@@ -66,11 +67,11 @@ type Options struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	options  Options
-	servers  *serverList
-	path     path
-	lifetime context.Context
-	cancel   context.CancelFunc
+	options   Options
+	servers   *serverList
+	roundTrip atomic.Int64 // a time.Duration: the delay of the last heartbeat, up to hedgeDelay
+	lifetime  context.Context
+	cancel    context.CancelFunc
 
 	mutex           sync.Mutex
 	connection      *connection // nil while disconnected
@@ -101,7 +102,6 @@ func New(options Options) (*Client, error) {
 	c := &Client{
 		options:       options,
 		servers:       servers,
-		path:          path{startTime: time.Now()},
 		clock:         leaseClock{host: host.NewSystem()},
 		subscriptions: map[uint64]*Subscription{},
 		requests:      map[uint64]*request{},

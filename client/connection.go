@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,20 +28,23 @@ var errDraining = errors.New("the server asked its clients to move to another")
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.
 type connection struct {
-	client              *Client
-	socket              net.Conn
-	server              server
-	watchdog            watchdog
-	skipCount           atomic.Uint32 // of the successors that were down or no better
-	isProbing, isMoving atomic.Bool
-	isRefreshing        atomic.Bool
+	client               *Client
+	socket               net.Conn
+	server               server
+	lifetime             context.Context
+	cancel               context.CancelFunc
+	lastPingTime         time.Time // only the reader uses it
+	isMoving             atomic.Bool
+	maxTargetDelayMillis atomic.Int64 // of the last move line
+	isRefreshing         atomic.Bool
 
 	// Client.mutex guards these fields.
 	output        []outputItem // not yet written
 	urgentIndex   int          // no item overtakes those before this index of output
 	isWriting     bool
 	drainCause    error         // nil unless draining
-	successor     *dialedSocket // the next connection, set by tryMove
+	successor     *dialedSocket // the next connection
+	targetURLs    []string      // that the drain line has named
 	closeCause    error
 	token         string // the last that was sent
 	refreshTimer  *time.Timer
@@ -64,6 +68,7 @@ func (c *connection) close(cause error) {
 		return
 	}
 	c.closeCause = cause
+	c.cancel()
 	for _, timer := range []*time.Timer{c.refreshTimer, c.failbackTimer, c.leaseTimer} {
 		if timer != nil {
 			timer.Stop()
@@ -87,12 +92,6 @@ func closeSocket(socket net.Conn, status ws.StatusCode) {
 	_ = socket.SetWriteDeadline(time.Now().Add(closeTimeout))
 	_, _ = socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(protocol.NewCloseFrame(status, "")))) // the server may have gone
 	_ = socket.Close()
-}
-
-func (c *connection) sendPing() {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	c.sendUrgent(outputItem{payload: encodeLine(c.client.path.newPing())})
 }
 
 func (c *connection) hasLapsed() bool {
@@ -190,8 +189,6 @@ func (c *connection) HandleLine(line []byte) error {
 		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)
 	case (response.Type == protocol.TypeError || response.IsEnded) && response.Error == nil:
 		return fmt.Errorf("%w: %s response has no error field", ErrProtocolViolation, response.Type)
-	case response.Type == protocol.TypeHeartbeat && response.ID >= minPathPingID:
-		c.client.path.recordPong(response.ID)
 	case response.Type == protocol.TypeHeartbeat:
 		c.client.mutex.Lock()
 		defer c.client.mutex.Unlock()
@@ -212,12 +209,10 @@ func (c *connection) HandleLine(line []byte) error {
 	case response.Type == protocol.TypeDrain:
 		c.client.mutex.Lock()
 		defer c.client.mutex.Unlock()
-		c.drainCause = cmp.Or(c.drainCause, errDraining)
+		c.drainCause, c.targetURLs = cmp.Or(c.drainCause, errDraining), response.ServerURLs
 		return c.checkDrained()
-	case response.Type == protocol.TypeProbe:
-		c.startProbe()
 	case response.Type == protocol.TypeMove:
-		c.startMove(response.MaxDelayMillis)
+		c.startMove(response.ServerURLs, response.MaxDelayMillis)
 	}
 	return nil
 }

@@ -3,54 +3,112 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
-// How long a server may take to answer before the next one is dialed too. Later ones get half as long, since several
-// servers fail together, as in the loss of a zone. Two round trips add to each.
 const (
-	probeHedgeDelay = 250 * time.Millisecond
-	dialHedgeDelay  = time.Second
+	// dialTimeout bounds a dialRace.
+	dialTimeout = 10 * time.Second
+	// hedgeDelay and two round trips pass before another server is dialed too.
+	hedgeDelay = 190 * time.Millisecond
+	// quickStepCount is the number of steps of a dialRace after which that time doubles at each. It passes a silent zone.
+	quickStepCount = 4
 )
 
-// dialFirstAvailable returns the first of candidates to answer, or the first error. It starts the next dial after
-// hedgeDelay or a failure, if shouldContinue agrees, which gets the number of dials in progress.
-func (c *Client) dialFirstAvailable(candidates []server, hedgeDelay time.Duration, shouldContinue func(pendingCount int) bool) (*dialedSocket, error) {
-	type outcome struct {
-		dialed *dialedSocket
-		err    error
+// dialRace finds a server by dialing further ones while none has answered. See "Dialing" in docs/protocol.md.
+type dialRace struct {
+	// listCandidates returns at least one server, the best first. A hello may change it.
+	listCandidates func() []server
+	isAcceptable   func(*dialedSocket) bool
+	// isUrgent means that the client's own server is silent. Otherwise all clients of a server may be dialing at once, and early
+	// hedges would multiply that load.
+	isUrgent bool
+	// acceptsAny makes the first answer win if no acceptable one follows within a step.
+	acceptsAny bool
+}
+
+// getStep returns how many dials the step with index starts, and the time until the next.
+func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (dialCount int, delay time.Duration) {
+	dialCount, delay = 1, 2*hedgeDelay
+	if r.isUrgent {
+		delay = hedgeDelay
 	}
-	outcomes, pendingCount := make(chan outcome, len(candidates)), 0
-	ctx, cancelOtherDials := context.WithCancel(c.lifetime)
-	defer cancelOtherDials()
-	var hedgeTimeout <-chan time.Time
-	dialNext := func(delay time.Duration) {
-		target := candidates[0]
-		candidates, hedgeTimeout = candidates[1:], time.After(delay+2*c.path.getRoundTrip())
+	if r.isUrgent && candidateCount == 1 && index < quickStepCount { // a load balancer sends a share of them to the silent server
+		dialCount = index + 1
+	}
+	if candidateCount > 1 && index >= max(candidateCount, quickStepCount) { // more would only queue up at paused servers
+		dialCount = 0
+	}
+	return dialCount, (delay + 2*roundTrip) << max(0, index+1-quickStepCount)
+}
+
+type dialOutcome struct {
+	dialed *dialedSocket
+	err    error
+}
+
+// runRace returns the winner, or the first error.
+func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSocket, err error) {
+	ctx, cancelDials := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDials()
+	outcomes, pendingCount, dialCounts := make(chan dialOutcome), 0, map[string]int{}
+	chooseNext := func() server {
+		return slices.MinFunc(race.listCandidates(), func(a, b server) int { return dialCounts[a.name] - dialCounts[b.name] })
+	}
+	dialNext := func() {
+		target := chooseNext()
+		dialCounts[target.name]++
 		pendingCount++
 		go func() {
 			dialed, err := c.dialServer(ctx, target)
-			outcomes <- outcome{dialed, err}
+			outcomes <- dialOutcome{dialed, err}
 		}()
 	}
-	var firstError error
-	for dialNext(hedgeDelay); pendingCount > 0; {
-		select {
-		case <-hedgeTimeout:
-		case result := <-outcomes:
-			if pendingCount--; result.err == nil {
-				go func() {
-					for range pendingCount {
-						(<-outcomes).dialed.discard()
-					}
-				}()
-				return result.dialed, nil
-			}
-			firstError = cmp.Or(firstError, result.err)
+	var fallback *dialedSocket
+	var nextStep <-chan time.Time
+	stepIndex := 0
+	startStep := func() {
+		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), time.Duration(c.roundTrip.Load()))
+		for range dialCount {
+			dialNext()
 		}
-		if len(candidates) > 0 && c.lifetime.Err() == nil && shouldContinue(pendingCount) {
-			dialNext(hedgeDelay / 2)
+		stepIndex, nextStep = stepIndex+1, time.After(delay)
+	}
+	for startStep(); winner == nil && pendingCount > 0; {
+		select {
+		case <-nextStep:
+			winner = fallback
+			if winner == nil {
+				startStep()
+			}
+		case outcome := <-outcomes:
+			pendingCount--
+			err = cmp.Or(err, outcome.err)
+			switch {
+			case outcome.err == nil && race.isAcceptable(outcome.dialed):
+				winner = outcome.dialed
+			case race.acceptsAny && fallback == nil:
+				fallback = outcome.dialed
+			default:
+				outcome.dialed.discard()
+			}
+			if winner == nil && ctx.Err() == nil && dialCounts[chooseNext().name] == 0 {
+				dialNext()
+			}
 		}
 	}
-	return nil, firstError
+	go func() {
+		for range pendingCount {
+			(<-outcomes).dialed.discard()
+		}
+	}()
+	if winner == nil && fallback == nil {
+		return nil, cmp.Or(err, errNoBetterServer)
+	}
+	if winner == nil {
+		return fallback, nil
+	}
+	fallback.discard()
+	return winner, nil
 }

@@ -9,6 +9,8 @@ import (
 // The clocks of a client and a server may drift apart by one part in driftDivisor.
 const driftDivisor = 1000
 
+const maxRetriedPingID = 3
+
 // expired is below every time of a clock.
 const expired = math.MinInt64
 
@@ -19,6 +21,7 @@ type lease struct {
 	// When the server's clock showed anchorServerTime, the client's showed at least anchorTime.
 	anchorTime, anchorServerTime int64
 	completeTime                 int64 // of the last renewal, on the server's clock
+	roundTrip                    int64 // the delay of the last heartbeat, without the allowance for drift
 	hasAnchor, hasRenewal        bool
 
 	pingID                  uint64
@@ -66,8 +69,11 @@ func (l *lease) recordHeartbeat(now int64, heartbeat *protocol.Response) *protoc
 		return nil
 	}
 	delay, tolerance, pingAge := max(1, now-l.toClientTime(serverTime)), l.maxStaleness/10, now-l.pingTime
+	l.roundTrip = max(0, now-l.anchorTime-(serverTime-l.anchorServerTime))
+	// A first ping is often slow only because many clients connect at once.
+	mayImprove := l.pingID <= maxRetriedPingID && l.roundTrip > tolerance/10 && pingAge >= int64(l.pingID)*l.maxStaleness
 	hasChanged := max(delay-l.reportedDelay, l.reportedDelay-delay) > tolerance
-	if hasChanged && pingAge >= l.maxStaleness/4 || delay > tolerance && pingAge >= 10*l.maxStaleness {
+	if mayImprove || hasChanged && pingAge >= l.maxStaleness/4 || delay > tolerance && pingAge >= 10*l.maxStaleness {
 		return l.newPing(now, delay)
 	}
 	return nil

@@ -55,7 +55,6 @@ func TestMaxStalenessOutsideItsRangeIsRefused(t *testing.T) {
 func runWithLease(t *testing.T, test func(m *mockCluster, server *mockServer)) {
 	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
 		server := m.servers[testURLs[0]]
-		server.sendsHeartbeats = true
 		m.connect(Options{URLs: testURLs[:1]})
 		test(m, server)
 	})

@@ -26,7 +26,7 @@ const testKey = "depot-1"
 
 var defaultHeartbeatInterval = protocol.GetHeartbeatInterval(protocol.DefaultMaxStaleness)
 
-// mockCluster is the network and the servers of one Client, in a synctest bubble. A server sends its hello, and answers pings.
+// mockCluster is the network and the servers of one Client, in a synctest bubble. A server sends its hello and heartbeats, and answers pings.
 type mockCluster struct {
 	t      *testing.T
 	client *Client
@@ -39,7 +39,10 @@ type mockCluster struct {
 }
 
 type mockServer struct {
-	hello           protocol.Response
+	hello protocol.Response
+	// As behind a load balancer, the dials after maxDialCount reach replacement, unless that is nil.
+	replacement     *mockServer
+	maxDialCount    int
 	isDown          bool
 	sendsHeartbeats bool
 	lag             time.Duration // that heartbeats report
@@ -58,7 +61,7 @@ func runWithMocks(t *testing.T, urls []string, test func(m *mockCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &mockCluster{t: t, servers: map[string]*mockServer{}}
 		for _, serverURL := range urls {
-			m.servers[serverURL] = &mockServer{sockets: map[net.Conn]bool{}, hello: protocol.Response{Type: protocol.TypeHello, HeartbeatIntervalMillis: 1200}}
+			m.servers[serverURL] = &mockServer{sendsHeartbeats: true, sockets: map[net.Conn]bool{}, hello: protocol.Response{Type: protocol.TypeHello, HeartbeatIntervalMillis: 1200}}
 		}
 		m.mutex.Lock()
 		defer func() {
@@ -111,6 +114,9 @@ func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, erro
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	server := m.servers["http://"+address]
+	if server.replacement != nil && server.dialCount >= server.maxDialCount {
+		server = server.replacement
+	}
 	if server.dialCount++; server.isDown {
 		return nil, errors.New("connection refused")
 	}

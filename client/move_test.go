@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
+
+// stepDelay is the time between the dials of a race that is not urgent, with a margin for the round trip.
+const stepDelay = 2*hedgeDelay + 20*time.Millisecond
 
 func getTestToken(context.Context) (string, error) { return "token", nil }
 
@@ -36,14 +37,14 @@ func TestClientReturnsToItsFirstServerOnceThatHasRoom(t *testing.T) {
 			obstacle()
 			m.advanceTime(3 * maxFailbackDelay)
 			require.Equal(t, testURLs[1], m.currentURL)
-			require.Len(t, m.disconnects, 1)
+			require.Empty(t, m.disconnects)
 		}
 		dialCount := first.dialCount
 		isTokenFailing.Store(false)
 		m.advanceTime(3 * maxFailbackDelay)
 		require.Equal(t, testURLs[0], m.currentURL)
-		require.Equal(t, []error{ErrFailback}, m.disconnects[1:])
-		require.Equal(t, dialCount+1, first.dialCount, "the probe becomes the connection, and no other follows")
+		require.Equal(t, []error{ErrFailback}, m.disconnects)
+		require.Equal(t, dialCount+1, first.dialCount, "the dial becomes the connection, and no other follows")
 	})
 }
 
@@ -65,8 +66,10 @@ func TestClientMovesOnlyToABetterServer(t *testing.T) {
 				_, err := m.client.Subscribe("loads:board", nil, func(Update) {})
 				require.NoError(t, err)
 				test.move.Type = protocol.TypeMove
+				m.servers[testURLs[2]].isDown = true
 				m.send(test.move)
 				require.Empty(t, m.disconnects)
+				m.servers[testURLs[2]].isDown = false
 				m.send(test.move)
 				require.Equal(t, []error{ErrMoved}, m.disconnects)
 				require.Equal(t, testURLs[2], m.currentURL)
@@ -90,20 +93,6 @@ func TestMoveResendsAnUnansweredMutationWithItsRequestID(t *testing.T) {
 			require.Equal(t, m.servers[testURLs[0]].requests, m.servers[testURLs[1]].requests)
 		})
 	}
-}
-
-func TestProbeReportsTheDelayOfAnotherServer(t *testing.T) {
-	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
-		other := m.servers[testURLs[1]]
-		other.hello.DelayMillis = 42
-		m.connect(Options{URLs: testURLs[:2]})
-		m.send(protocol.Response{Type: protocol.TypeProbe})
-		require.Empty(t, other.sockets)
-		other.isDown = true
-		m.send(protocol.Response{Type: protocol.TypeProbe})
-		require.Equal(t, []protocol.Request{{Type: protocol.TypeProbed, DelayMillis: 42}}, m.servers[testURLs[0]].requests)
-		require.Empty(t, m.disconnects)
-	})
 }
 
 func TestNewConnectionAvoidsAServerOnlyIfItHasAChoice(t *testing.T) {
@@ -159,10 +148,7 @@ func TestFailoverPrefersARecoveredServerOfHigherRank(t *testing.T) {
 						m.silenceServers(testURLs[:1])
 					}
 					failServer(m)
-					if name == "move" && state == "silent" {
-						m.advanceTime(dialHedgeDelay - probeHedgeDelay)
-					}
-					m.advanceTime(probeHedgeDelay + minBackoff)
+					m.advanceTime(stepDelay + minBackoff)
 					require.Equal(m.t, expectedURL, m.currentURL)
 				})
 			})
@@ -178,27 +164,52 @@ func TestMovePassesAServerThatIsSilentOrRefuses(t *testing.T) {
 			m.servers[testURLs[1]].isDown = isDown
 			m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
 			if !isDown {
-				m.advanceTime(dialHedgeDelay)
+				m.advanceTime(stepDelay)
 			}
 			require.Equal(m.t, testURLs[2], m.currentURL)
 		})
 	}
 }
 
-func TestMoveDialsOneOfManyBusyServers(t *testing.T) {
-	const handshakeDelay = 900 * time.Millisecond
+func TestMoveDialsFewOfManyBusyServers(t *testing.T) {
+	urls := listZoneURLs(t)
+	for handshakeDelay, dialCount := range map[time.Duration]int{350 * time.Millisecond: 1, 900 * time.Millisecond: 3} {
+		runWithMocks(t, urls, func(m *mockCluster) {
+			m.connect(Options{URLs: urls})
+			for _, server := range m.servers {
+				server.handshakeDelay = handshakeDelay
+			}
+			m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
+			m.advanceTime(handshakeDelay)
+			require.Equal(m.t, urls[1], m.currentURL)
+			for _, serverURL := range urls[1+dialCount:] {
+				require.Zero(m.t, m.servers[serverURL].dialCount, serverURL)
+			}
+		})
+	}
+}
+
+func TestClientDialsOnlyTheServerThatItsOwnNames(t *testing.T) {
+	for _, lineType := range []string{protocol.TypeMove, protocol.TypeDrain} {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs})
+			m.send(protocol.Response{Type: lineType, ServerURLs: []string{"http://untrusted:1", testURLs[2]}})
+			m.advanceTime(minBackoff)
+			require.Equal(m.t, testURLs[2], m.currentURL)
+			require.Zero(m.t, m.servers[testURLs[1]].dialCount)
+		})
+	}
+}
+
+// The rest of the push deadline is for the server to notice its isolation, and for the resume.
+func TestMovePassesTwoSilentServersWithinASecond(t *testing.T) {
 	urls := listZoneURLs(t)
 	runWithMocks(t, urls, func(m *mockCluster) {
 		m.connect(Options{URLs: urls})
-		for _, server := range m.servers {
-			server.handshakeDelay = handshakeDelay
-		}
+		m.silenceServers(urls[1:3])
 		m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
-		m.advanceTime(handshakeDelay)
-		require.Equal(m.t, urls[1], m.currentURL)
-		for _, serverURL := range urls[2:] {
-			require.Zero(m.t, m.servers[serverURL].dialCount, serverURL)
-		}
+		m.advanceTime(time.Second)
+		require.Equal(m.t, urls[3], m.currentURL)
 	})
 }
 
@@ -209,26 +220,8 @@ func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {
 		for socket := range m.servers[testURLs[1]].sockets {
 			require.NoError(m.t, socket.Close())
 		}
-		m.advanceTime(minBackoff + 2*probeHedgeDelay)
-		require.Len(m.t, m.disconnects, 2)
+		m.advanceTime(minBackoff + 2*stepDelay)
+		require.Len(m.t, m.disconnects, 1)
 		require.Equal(m.t, testURLs[1], m.currentURL)
 	})
-}
-
-// The rest of the push deadline is for the server to notice its isolation, and for the resume.
-func TestKnownIssueMovePastSilentServersMissesThePushDeadline(t *testing.T) {
-	const silentCount, moveDeadline = 2, time.Second
-	urls := listZoneURLs(t)
-	var violation error
-	runWithMocks(t, urls, func(m *mockCluster) {
-		m.connect(Options{URLs: urls})
-		m.silenceServers(urls[1 : 1+silentCount])
-		m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
-		if m.advanceTime(moveDeadline); m.currentURL != urls[1+silentCount] {
-			violation = fmt.Errorf("the client has not passed %d silent servers within %v", silentCount, moveDeadline)
-		}
-		m.advanceTime(dialHedgeDelay / 2)
-		require.Equal(m.t, urls[1+silentCount], m.currentURL)
-	})
-	knownissue.ExpectFailure(t, violation)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -28,14 +29,27 @@ func getMaxBackoff(failureCount int) time.Duration {
 func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
 func (c *Client) maintainConnection() {
-	failureCount, isFailback := 0, false
-	var probe *dialedSocket
-	for target := c.servers.getFirst(); c.lifetime.Err() == nil; {
-		startTime := time.Now()
-		dialed, token, err := c.prepareConnection(probe, target, isFailback)
-		if probe = nil; err == nil {
-			target = dialed.server
-			probe, err = c.runConnection(dialed, token)
+	var last server // of the last connection or attempt
+	var successor *dialedSocket
+	var targetURLs []string
+	for failureCount := 0; c.lifetime.Err() == nil; failureCount++ {
+		race := dialRace{
+			listCandidates: func() []server { return c.servers.listCandidates(last, targetURLs, max(0, failureCount-1)) },
+			isAcceptable: func(dialed *dialedSocket) bool {
+				return !c.servers.adoptURLs(dialed.server, dialed.hello.ServerURLs) && !dialed.hello.IsAvoided
+			},
+			acceptsAny: true,
+		}
+		dialed, token, err := c.prepareConnection(successor, race)
+		successor = nil
+		reported := race.listCandidates()[0]
+		if err == nil {
+			startTime := time.Now()
+			closed := c.runConnection(dialed, token)
+			last, reported, successor, targetURLs, err = dialed.server, dialed.server, closed.successor, closed.targetURLs, closed.closeCause
+			if time.Since(startTime) >= stableConnectionAge {
+				failureCount = 0
+			}
 		}
 		if c.lifetime.Err() != nil {
 			break
@@ -43,27 +57,15 @@ func (c *Client) maintainConnection() {
 		c.mutex.Lock()
 		c.connectionError = err
 		c.mutex.Unlock()
-		c.reportConnectionChange(target.url, err)
-		isStable := time.Since(startTime) >= stableConnectionAge
-		if isStable {
-			failureCount = 0
-		}
-		// The servers that rank before target may have recovered, and then have the fewest clients.
-		isFailback = isStable && dialed != nil && target.name != c.servers.getFirst().name
-		if probe != nil {
-			target = probe.server
-		} else {
-			if !isFailback {
-				target = c.servers.getSuccessor(target)
-			}
+		c.reportConnectionChange(reported.url, err)
+		if successor == nil {
 			select {
 			case <-time.After(getBackoff(failureCount)):
 			case <-c.lifetime.Done():
 			}
 		}
-		failureCount++
 	}
-	probe.discard()
+	successor.discard()
 	c.mutex.Lock()
 	requests := slices.Collect(maps.Values(c.requests))
 	c.mutex.Unlock()
@@ -80,40 +82,34 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 	}
 }
 
-// prepareConnection dials, unless probe is open already.
-func (c *Client) prepareConnection(probe *dialedSocket, target server, isFailback bool) (dialed *dialedSocket, token string, err error) {
+// prepareConnection dials, unless successor is open already.
+func (c *Client) prepareConnection(successor *dialedSocket, race dialRace) (dialed *dialedSocket, token string, err error) {
 	if token, err = c.fetchToken(); err != nil {
-		probe.discard()
+		successor.discard()
 		return nil, "", err
 	}
 	c.mutex.Lock()
 	c.setIdentity(token)
 	c.mutex.Unlock()
-	if probe != nil {
-		return probe, token, nil
+	if successor != nil {
+		return successor, token, nil
 	}
-	dialed, err = c.dialBestServer(target, isFailback)
+	dialed, err = c.runRace(c.lifetime, race)
 	return dialed, token, err
 }
 
-// runConnection serves one connection. It returns the cause of its end, and the open probe of the server to move to, if
-// there is one.
-func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocket, error) {
-	current := &connection{client: c, socket: dialed.socket, server: dialed.server, isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()}}
-	current.watchdog = watchdog{
-		socket: dialed.socket, path: &c.path, sendPing: current.sendPing, hasLapsed: current.hasLapsed, lastKeepaliveTime: time.Now(),
-		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
-		probeNextServer:   current.probeNextServer,
+// runConnection serves one connection, and returns it once it is closed and no longer changes.
+func (c *Client) runConnection(dialed *dialedSocket, token string) *connection {
+	current := &connection{
+		client: c, socket: dialed.socket, server: dialed.server, lastPingTime: time.Now(),
+		isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()},
 	}
+	current.lifetime, current.cancel = context.WithCancel(c.lifetime)
 	c.setHomeRules(dialed.hello.Homes)
 	c.attachConnection(current, token)
-	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), &current.watchdog), ws.StateClientSide, maxResponseBytes, current)
-	err = c.detachConnection(current, err)
-	if current.successor != nil { // it no longer changes, since the connection is closed
-		current.watchdog.probe.discard()
-		return current.successor, err
-	}
-	return current.watchdog.probe, err
+	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), current), ws.StateClientSide, maxResponseBytes, current)
+	c.detachConnection(current, err)
+	return current
 }
 
 func (c *Client) attachConnection(current *connection, token string) {
@@ -136,7 +132,7 @@ func (c *Client) attachConnection(current *connection, token string) {
 	}
 }
 
-func (c *Client) detachConnection(current *connection, cause error) error {
+func (c *Client) detachConnection(current *connection, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.connection = nil
@@ -149,5 +145,4 @@ func (c *Client) detachConnection(current *connection, cause error) error {
 		c.subscriptions[id].isSent = false
 		c.subscriptions[id].markStale()
 	}
-	return current.closeCause
 }

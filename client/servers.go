@@ -106,32 +106,21 @@ func (l *serverList) getOrder() []server {
 
 func (l *serverList) getFirst() server { return l.getOrder()[0] }
 
-// listSuccessors returns the other servers, from the one after current.
-func (l *serverList) listSuccessors(current server) []server {
-	ordered := l.getOrder()
-	index := slices.IndexFunc(ordered, func(other server) bool { return other.name == current.name })
-	return slices.Concat(ordered[index+1:], ordered[:max(index, 0)])
-}
-
-// listAlternatives returns the servers other than current by rank, rotated by skipCount. Without any it returns current, which
-// may be a load balancer.
-func (l *serverList) listAlternatives(current server, skipCount int) []server {
-	others := slices.DeleteFunc(slices.Clone(l.getOrder()), func(other server) bool { return other.name == current.name })
-	if len(others) == 0 {
-		return []server{current}
+// listCandidates returns all servers: those in targetURLs, the others, and then current. Each part is in the order of rank, and
+// the servers before current are rotated by skipCount.
+func (l *serverList) listCandidates(current server, targetURLs []string, skipCount int) []server {
+	var targets, others, last []server
+	for _, candidate := range l.getOrder() {
+		switch {
+		case candidate.name == current.name:
+			last = append(last, candidate)
+		case slices.Contains(targetURLs, candidate.name):
+			targets = append(targets, candidate)
+		default:
+			others = append(others, candidate)
+		}
 	}
-	return slices.Concat(others[skipCount%len(others):], others[:skipCount%len(others)])
-}
-
-// listFrom returns first and its successors.
-func (l *serverList) listFrom(first server) []server {
-	return slices.Insert(l.listSuccessors(first), 0, first)
-}
-
-// getSuccessor returns the server after current, cyclically.
-func (l *serverList) getSuccessor(current server) server {
-	if others := l.listSuccessors(current); len(others) > 0 {
-		return others[0]
-	}
-	return current
+	others = append(targets, others...)
+	skipCount %= max(1, len(others))
+	return slices.Concat(others[skipCount:], others[:skipCount], last)
 }

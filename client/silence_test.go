@@ -80,10 +80,64 @@ func TestClientResumesWithinThePushDeadlineAfterSilentServers(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResumeOnASlowPathTakesOverTwoSeconds(t *testing.T) {
+func TestClientOnASlowPathResumesWithinThePushDeadline(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.roundTrip = 120 * time.Millisecond
-		knownissue.ExpectFailure(m.t, m.checkResume(testURLs, 1, 2*time.Second))
+		require.NoError(m.t, m.checkResume(testURLs, 1, 2*time.Second-m.roundTrip))
+	})
+}
+
+func TestKnownIssueResumeOnASlowPathTakesOverTwoSeconds(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = 220 * time.Millisecond
+		knownissue.ExpectFailure(m.t, m.checkResume(testURLs, 1, 2*time.Second-m.roundTrip))
+	})
+}
+
+func TestBusyNextServerDoesNotDelayAFailover(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		for _, serverURL := range testURLs[1:] {
+			m.servers[serverURL].delay = 200 * time.Millisecond
+		}
+		require.NoError(m.t, m.checkResume(testURLs, 1, resumeDeadline))
+	})
+}
+
+func TestClientPassesASilentServerBehindOneURL(t *testing.T) {
+	const proxyURL, silentDialCount = "http://proxy:1", 9
+	runWithMocks(t, []string{proxyURL, testURLs[0]}, func(m *mockCluster) {
+		m.connect(Options{URLs: []string{proxyURL}})
+		m.subscribeWithResult()
+		m.silenceServers([]string{proxyURL})
+		m.servers[proxyURL].replacement, m.servers[proxyURL].maxDialCount = m.servers[testURLs[0]], 1+silentDialCount
+		m.advanceTime(resumeDeadline)
+		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]))
+		require.Equal(m.t, 1, m.servers[testURLs[0]].dialCount, "the winner becomes the next connection")
+	})
+}
+
+func TestClientStaysIfItsServerAnswersFirst(t *testing.T) {
+	for _, delays := range [][2]time.Duration{{hedgeDelay - time.Millisecond, 0}, {time.Second, time.Second + time.Millisecond}} {
+		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs[:2]})
+			m.servers[testURLs[0]].delay, m.servers[testURLs[1]].delay = delays[0], delays[1]
+			m.servers[testURLs[0]].sendsHeartbeats = false
+			m.advanceTime(time.Minute)
+			require.Positive(m.t, m.servers[testURLs[1]].dialCount)
+			require.Empty(m.t, m.disconnects)
+		})
+	}
+}
+
+func TestClientDisconnectsIfNoServerAnswers(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		m.subscribeWithResult()
+		m.silenceServers(testURLs)
+		m.advanceTime(3 * time.Second)
+		require.Empty(m.t, m.disconnects)
+		m.advanceTime(250 * time.Millisecond)
+		require.Equal(m.t, []error{errSilent}, m.disconnects)
 	})
 }
 
@@ -104,11 +158,11 @@ func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
 		getLastKind := m.subscribeWithResult()
 		frame := ws.MustCompileFrame(ws.NewTextFrame([]byte(strings.Repeat(" ", 100))))
-		for index := range 35 {
+		for index := range 70 {
 			for socket := range first.sockets {
 				go func() { _, _ = socket.Write(frame[index : index+1]) }()
 			}
-			m.advanceTime(time.Second)
+			m.advanceTime(time.Second / 2)
 		}
 		require.Equal(m.t, 1+3, first.pingCount)
 		require.Equal(m.t, Stale, getLastKind())

@@ -32,7 +32,6 @@ const (
 	TypeQuery        = "query"
 	TypeMutation     = "mutation"
 	TypePing         = "ping"
-	TypeProbed       = "probed"
 )
 
 // The types of a Response.
@@ -49,7 +48,6 @@ const (
 	TypeDrain         = "drain"
 	TypeServers       = "servers"
 	TypeHomes         = "homes"
-	TypeProbe         = "probe"
 	TypeMove          = "move"
 )
 

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/job"
+	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
@@ -81,6 +83,7 @@ type Server struct {
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 	dashboard *dashboard.Dashboard
+	member    *membership.Member
 
 	isStopping atomic.Bool
 }
@@ -95,7 +98,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		return nil, fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication: "+
 			"set --admin-token-file, and --jwt-secret-file or --jwt-issuer", config.ListenAddress)
 	}
-	if config.AdvertisedURL, err = parseAdvertisedURL(config.AdvertisedURL); err != nil {
+	if config.AdvertisedURL, err = membership.ParseAdvertisedURL(config.AdvertisedURL); err != nil {
 		return nil, err
 	}
 	authenticator, err := auth.New(ctx, config.Auth, config.Logger)
@@ -130,6 +133,9 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval,
 	})
+	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
+	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}
+	s.member = membership.New(system, storage, name)
 	s.gateway = gateway.New(gateway.Config{
 		Host:           system,
 		Pool:           s.pool,
@@ -140,13 +146,14 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Memory:         budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
 		CheckReadiness: s.checkReadiness,
 		MeasureDelays:  s.measureDelays,
+		GetView:        s.member.GetView,
+		AdvertisedURL:  config.AdvertisedURL,
 		TLSConfig:      config.TLSConfig,
 		Registerer:     metrics,
 		Logger:         config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{
-		Address: listener.Addr().String(), URL: config.AdvertisedURL, Store: config.Store, Cache: s.cache, Transactor: transactor, Catalog: s.catalog,
-		Scheduler: s.scheduler, Metrics: metrics,
+		Name: name, Storage: storage, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics,
 	}, s.gateway)
 	config.Registry.MustRegister(metrics)
 	// Until they are deployed, the Go functions would look missing.
@@ -184,7 +191,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
-	tasks.Go(func() error { s.balanceClients(ctx); return nil })
+	tasks.Go(func() error { s.member.Run(ctx, s.gateway.DescribeServer); return nil })
 	select {
 	case <-lifetime.Done():
 		if s.config.DrainDelay > 0 {
@@ -249,13 +256,11 @@ func (s *Server) monitorIsolation(ctx context.Context) {
 
 func (s *Server) measureDelays() gateway.Delays {
 	if !s.cache.IsReady() {
-		return gateway.Delays{Local: host.Forever}
+		return gateway.Delays{Feed: membership.MaxDelay}
 	}
 	delays := s.scheduler.GetDelays()
-	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
 	return gateway.Delays{
-		Local: delays.Feed, Pool: s.pool.GetDelay(), Shared: max(delays.Frontier, s.pool.GetAdmission().Delay), Resume: delays.Resume,
-		IsInMinority: isRemote && store.IsInMinority(),
+		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, s.pool.GetAdmission().Delay, delays.Resume),
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -17,13 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/cluster/health"
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
-	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
-	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -40,14 +37,10 @@ const (
 
 // Config holds what a Dashboard reports on.
 type Config struct {
-	// Address is where the server listens. With the host name, it identifies the server also after a restart.
-	Address    string
-	URL        string // advertised to clients, or empty
-	Store      kv.Store
-	Cache      *cache.Cache
-	Transactor *mutation.Transactor
-	Catalog    *catalog.Catalog
-	Scheduler  *scheduler.Scheduler
+	Name string // identifies the server, also after a restart
+	membership.Storage
+	Catalog   *catalog.Catalog
+	Scheduler *scheduler.Scheduler
 	// Metrics holds those of the scheduler and the gateway. It is gathered every second.
 	Metrics prometheus.Gatherer
 }
@@ -56,7 +49,7 @@ type Config struct {
 type Dashboard struct {
 	config  Config
 	gateway *gateway.Gateway
-	name    string
+	table   membership.Table[serverReport]
 
 	mutex                   sync.Mutex
 	own                     serverReport
@@ -67,9 +60,8 @@ type Dashboard struct {
 
 // New adds the dashboard's routes to routes. The caller must call Run.
 func New(config Config, routes *gateway.Gateway) *Dashboard {
-	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
-	name := hostname + " " + config.Address
-	d := &Dashboard{config: config, gateway: routes, name: name, own: serverReport{Name: name, URL: config.URL}, peers: peerReports{readTime: time.Now()}}
+	d := &Dashboard{config: config, gateway: routes, own: serverReport{Name: config.Name}, peers: peerReports{readTime: time.Now()}}
+	d.table = membership.Table[serverReport]{Storage: config.Storage, Prefix: reportPrefix, Name: config.Name}
 	routes.HandlePublic("GET "+Path, http.HandlerFunc(serveAsset))
 	for name, build := range map[string]func(*http.Request) (any, error){
 		"overview": d.buildOverview, "storage": d.buildStorageReport, "queries": d.buildQueryReport, "app": d.buildAppReport,
@@ -141,7 +133,7 @@ func (d *Dashboard) describePeerProblem(peers peerReports) string {
 	switch {
 	case !peers.isCurrent(time.Now()):
 		return "The reports of other servers cannot be read from storage."
-	case !canStoreReports(d.config.Store.GetNewestStamp()):
+	case !membership.CanStoreRecords(d.config.Store.GetNewestStamp()):
 		return "Servers report to each other only once an app is deployed or restored."
 	}
 	return ""

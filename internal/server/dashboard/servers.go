@@ -2,17 +2,14 @@ package dashboard
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/keyspace"
 )
 
-// Servers do not know or reach each other. Each stores a report once per sampleInterval, and reads those
+// Each server stores a report once per sampleInterval, and reads those
 // of the others. See journal/dashboard.md.
 
 const (
@@ -20,8 +17,6 @@ const (
 	idleReportInterval = 30 * time.Second
 	// maxReportAge is the age above which a server counts as silent, besides idleReportInterval.
 	maxReportAge = 3 * sampleInterval
-	// frontierDelay lets the frontier reach a stamp, so that the cache can answer a read at it.
-	frontierDelay = 150 * time.Millisecond
 	// reportRetention is how long a silent server stays listed. One that shuts down removes its report.
 	reportRetention = 10 * time.Minute
 	// viewDuration is how long a page counts as viewed after its last request.
@@ -31,8 +26,6 @@ const (
 // reportPrefix ends with the version of the format. The server's name follows, and the value is a serverReport.
 var reportPrefix = keyspace.ServerReports.NewKey(1)
 
-var errNoApp = errors.New("no app is deployed")
-
 // serverReport is stored as JSON. Its slices and pointers are never modified.
 type serverReport struct {
 	Name           string       `json:"name"`
@@ -40,9 +33,8 @@ type serverReport struct {
 	Activity       activity     `json:"activity"`
 	PushLatencies  []bucket     `json:"pushLatencies"`
 	FrontierHolder string       `json:"frontierHolder"`
-	IsIdle         bool         `json:"idle"`   // the next report may take idleReportInterval
-	IsViewed       bool         `json:"viewed"` // the server's dashboard is open
-	URL            string       `json:"url,omitempty"`
+	IsIdle         bool         `json:"idle"`               // the next report may take idleReportInterval
+	IsViewed       bool         `json:"viewed"`             // the server's dashboard is open
 	IsImpaired     bool         `json:"impaired,omitempty"` // see gateway.Gateway.IsImpaired
 	// NeedsQueries asks the other servers for Queries, which take a visit to every query to collect.
 	NeedsQueries bool         `json:"needsQueries"`
@@ -55,8 +47,6 @@ func (r serverReport) isCoveredBy(earlier serverReport) bool {
 	return r.IsIdle && earlier.IsIdle && r.Activity == earlier.Activity && r.IsImpaired == earlier.IsImpaired &&
 		r.Timestamp < earlier.Timestamp+kv.Timestamp(idleReportInterval.Microseconds())
 }
-
-func getReportKey(name string) []byte { return slices.Concat(reportPrefix, []byte(name)) }
 
 // peerReports is one read of the reports of the other servers.
 type peerReports struct {
@@ -88,31 +78,6 @@ func (p peerReports) listCurrent(now time.Time) []serverReport {
 	return slices.DeleteFunc(slices.Clone(p.reports), func(report serverReport) bool { return !p.isReportCurrent(report, now) })
 }
 
-// Peer is another server that advertises a URL.
-type Peer struct {
-	URL             string
-	ConnectionCount int
-	// ReportAge stops growing while this server cannot read the reports.
-	ReportAge time.Duration
-	// IsAvailable means that its report is current, and that it can take clients.
-	IsAvailable bool
-}
-
-// ListPeers includes the silent servers whose reports have not expired.
-func (d *Dashboard) ListPeers() (peers []Peer) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, report := range d.peers.reports {
-		if report.URL != "" {
-			peers = append(peers, Peer{
-				URL: report.URL, ConnectionCount: int(report.Activity.ConnectionCount), ReportAge: d.peers.getAge(report),
-				IsAvailable: d.peers.isCurrent(time.Now()) && !d.peers.isSilent(report) && !report.IsImpaired,
-			})
-		}
-	}
-	return peers
-}
-
 // exchangeReports needs no handling of errors: the page shows a report that is old or missing.
 func (d *Dashboard) exchangeReports(ctx context.Context, sampled <-chan struct{}) {
 	var written serverReport
@@ -127,7 +92,7 @@ func (d *Dashboard) exchangeReports(ctx context.Context, sampled <-chan struct{}
 		}
 	}
 	if d.peers.isCurrent(time.Now()) { // otherwise the attempt would only delay the shutdown
-		_ = d.writeIfDeployed(kv.Pair{Key: getReportKey(d.name)})
+		_ = d.table.Write(nil)
 	}
 }
 
@@ -149,54 +114,22 @@ func (d *Dashboard) prepareReport() serverReport {
 
 // writeReport also removes the reports that have expired.
 func (d *Dashboard) writeReport(own serverReport) error {
-	encoded, err := json.Marshal(own)
-	if err != nil {
-		return err
-	}
-	writes := []kv.Pair{{Key: getReportKey(own.Name), Value: encoded}}
+	var expiredNames []string
 	for _, peer := range d.peers.reports {
 		if d.peers.getAge(peer) > reportRetention {
-			writes = append(writes, kv.Pair{Key: getReportKey(peer.Name)})
+			expiredNames = append(expiredNames, peer.Name)
 		}
 	}
-	return d.writeIfDeployed(writes...)
+	return d.table.Write(&own, expiredNames...)
 }
 
-// canStoreReports leaves a new cluster empty, as a restore requires.
-func canStoreReports(at kv.Stamp) bool {
-	return at.CatalogVersion != 0 && at.CatalogVersion&kv.RestoringFlag == 0
-}
-
-func (d *Dashboard) writeIfDeployed(writes ...kv.Pair) error {
-	_, err := d.config.Transactor.Transact(storageTimeout, func(_ function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		if !canStoreReports(at) {
-			return nil, errNoApp
-		}
-		return writes, nil
-	})
-	return err
-}
-
-func (d *Dashboard) readReports(ctx context.Context) error {
+func (d *Dashboard) readReports(ctx context.Context) (err error) {
 	at := d.config.Store.GetNewestStamp()
 	if at.Timestamp == d.peers.timestamp {
 		return kv.ErrUnavailable
 	}
 	peers := peerReports{timestamp: at.Timestamp, readTime: time.Now()}
-	select {
-	case <-time.After(frontierDelay):
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	err := d.config.Cache.View(at, storageTimeout, func(snapshot function.Snapshot) error {
-		return snapshot.Scan(kv.Span{Start: reportPrefix, End: kv.GetPrefixEnd(reportPrefix)}, false, 0, func(_, value []byte) bool {
-			var report serverReport
-			if json.Unmarshal(value, &report) == nil && report.Name != d.name {
-				peers.reports = append(peers.reports, report)
-			}
-			return true
-		})
-	})
+	peers.reports, err = d.table.ReadOthers(ctx, at)
 	if err == nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

@@ -24,13 +24,16 @@ import (
 
 // faultyNetwork dials connections whose incoming bytes a test can discard.
 type faultyNetwork struct {
-	current   atomic.Pointer[faultyConn]
-	dialCount atomic.Int32
+	current                    atomic.Pointer[faultyConn]
+	dialCount, blackHoledCount atomic.Int32
 }
+
+func (n *faultyNetwork) blackHoleOpenConnections() { n.blackHoledCount.Store(n.dialCount.Load()) }
 
 type faultyConn struct {
 	net.Conn
-	isBlackHoled atomic.Bool
+	network *faultyNetwork
+	number  int32
 }
 
 func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -38,15 +41,14 @@ func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	faulty := &faultyConn{Conn: conn}
+	faulty := &faultyConn{conn, n, n.dialCount.Add(1)}
 	n.current.Store(faulty)
-	n.dialCount.Add(1)
 	return faulty, nil
 }
 
 func (c *faultyConn) Read(buffer []byte) (int, error) {
 	for {
-		if count, err := c.Conn.Read(buffer); err != nil || !c.isBlackHoled.Load() {
+		if count, err := c.Conn.Read(buffer); err != nil || c.number > c.network.blackHoledCount.Load() {
 			return count, err
 		}
 	}
@@ -85,8 +87,7 @@ func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
 		result, err := connection.Mutate(t.Context(), "keys:increment", keyArguments{"a"})
 		require.NoError(t, err)
 		require.Equal(t, strconv.Itoa(expected), string(result.Value))
-		require.EqualValues(t, expected, network.dialCount.Load(), "the probe must become the next connection")
-		network.current.Load().isBlackHoled.Store(true)
+		network.blackHoleOpenConnections()
 	}
 }
 
@@ -111,7 +112,7 @@ func TestClientReportsAnUnknownOutcome(t *testing.T) {
 	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
 	_, err := connection.Query(t.Context(), "keys:get", nil)
 	require.NoError(t, err)
-	network.current.Load().isBlackHoled.Store(true)
+	network.blackHoleOpenConnections()
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, err = connection.Mutate(ctx, "keys:increment", keyArguments{"a"})
@@ -136,7 +137,7 @@ func TestClientDoesNotRetryAMutationAsAnotherUser(t *testing.T) {
 	incrementWithoutReply := func() (client.Result, error) {
 		_, err := connection.Query(t.Context(), "keys:get", nil)
 		require.NoError(t, err)
-		network.current.Load().isBlackHoled.Store(true)
+		network.blackHoleOpenConnections()
 		return connection.Mutate(t.Context(), "keys:increment", keyArguments{"a"})
 	}
 	result, err := incrementWithoutReply() // retried with another token of alice

@@ -37,8 +37,6 @@ type connection struct {
 	sentHomes     *protocol.HomeRules
 	// See suspendSubscriptions and markAwaitingStale.
 	isSuspended, hasIdentityTimer bool
-	// probeDelay is the server's delay when it sent the probe line that has no answer yet, or 0.
-	probeDelay time.Duration
 
 	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
 	lastPongTime   atomic.Int64 // the same, and the highest value once the connection is released
@@ -110,19 +108,20 @@ func (c *connection) open(stream net.Conn) error {
 	if err := g.sockets.addConnection(c); err != nil {
 		return err
 	}
+	plan := g.plan.Load()
 	// Registering before the hello is written means that a client which has it is told of a drain once.
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
 		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: c.lease.scaleTimeout(g.timeouts.Heartbeat).Milliseconds(),
 		Homes:       c.takeHomeRules(),
-		DelayMillis: g.shedder.getReportedDelay().Milliseconds(), IsAvoided: g.shedder.isAvoided(g.getTime()), ServerURLs: c.takeServerURLs(),
+		DelayMillis: plan.Delay.Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()
 	g.registry.addConnection(c)
 	c.mutex.Lock()
 	if g.isDraining() {
 		// The drain began after admission, and may have listed the connections without this one.
-		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+		c.queueResponse(g.newDrainLine())
 	}
 	c.flushAndUnlock()
 	g.config.Pool.Add(c)
@@ -142,7 +141,7 @@ func (c *connection) release() {
 	c.discardOutput()
 	c.mutex.Unlock()
 	c.memory.Close()
-	g.registry.removeConnection(c)
+	g.recordDeparture(g.registry.removeConnection(c))
 	g.limits.release(&c.account, usage{resourceConnections: 1})
 }
 
@@ -171,10 +170,8 @@ func (c *connection) HandleLine(line []byte) error {
 		return c.handleToken(request.Token)
 	case request.Type == protocol.TypePing:
 		c.answerPing(request)
-	case request.Type == protocol.TypeProbed:
-		c.handleProbeResult(request.DelayMillis)
 	case !isCall && request.Type != protocol.TypeUnsubscribe && request.Type != protocol.TypeAdvance:
-		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation, ping or probed, got %.40q", request.Type)
+		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation or ping, got %.40q", request.Type)
 	case !hasID:
 		return newInvalidRequest("id must be an integer from 1 to %d", protocol.MaxInteger)
 	case hasExpired(c.principal) && c.isUploading():

@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"time"
-
-	"github.com/readset/readset/internal/protocol"
 )
 
 // drainConnections tells the clients to reconnect elsewhere, evenly over duration, so that the
@@ -21,7 +19,7 @@ func (g *Gateway) drainConnections(ctx context.Context, duration time.Duration) 
 	startTime, drainedCount := time.Now(), 0
 	for g.limits.getServerUsage() != (usage{}) && ctx.Err() == nil {
 		for ; drainedCount < len(connections) && time.Duration(drainedCount)*interval <= time.Since(startTime); drainedCount++ {
-			connections[drainedCount].sendResponse(&protocol.Response{Type: protocol.TypeDrain})
+			connections[drainedCount].sendResponse(g.newDrainLine())
 		}
 		if time.Since(startTime) > time.Duration(len(connections))*interval+g.timeouts.DrainGrace {
 			return

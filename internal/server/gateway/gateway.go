@@ -27,11 +27,12 @@ import (
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and MeasureDelays may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, AdvertisedURL, and MeasureDelays together with GetView, may be zero.
 type Config struct {
 	// Host is the clock of Scheduler.
 	Host          host.Host
@@ -43,8 +44,10 @@ type Config struct {
 	Memory        *budget.Budget
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
-	// MeasureDelays lets the Gateway move clients to other servers while this one is late.
+	// MeasureDelays and GetView let the Gateway move clients to other servers while this one is late.
 	MeasureDelays func() Delays
+	GetView       func() *membership.View
+	AdvertisedURL string
 	TLSConfig     *tls.Config
 	Registerer    prometheus.Registerer
 	Logger        *slog.Logger
@@ -101,8 +104,9 @@ type Gateway struct {
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
 	isIsolated                          atomic.Bool              // see SetIsolated
-	advertisedURLs                      atomic.Pointer[[]string] // see SetServerURLs
-	shedder                             shedder
+	advertisedURLs                      atomic.Pointer[[]string] // see setServerURLs
+	balancer                            membership.Balancer
+	plan                                atomic.Pointer[membership.Plan] // the last one of balancer
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	sockets                             socketTable
@@ -127,6 +131,8 @@ func New(config Config) *Gateway {
 		streamMoves:        make(chan struct{}),
 	}
 	g.labelFlushes.target = &g.lowPriorityFlushes
+	g.balancer.URL = config.AdvertisedURL
+	g.plan.Store(&membership.Plan{})
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}
 	g.headerMemory, g.adminMemory = newUploadMemory(config.Memory.GetLimitBytes()), newUploadMemory(config.Memory.GetLimitBytes())

@@ -34,10 +34,12 @@ func (r *registry) addConnection(c *connection) {
 	r.unscheduled = append(r.unscheduled, c)
 }
 
-func (r *registry) removeConnection(c *connection) {
+// removeConnection returns when c was last picked for a move, or 0.
+func (r *registry) removeConnection(c *connection) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.connections, c)
+	return c.pickTimes[forMove]
 }
 
 func (r *registry) listConnections() []*connection {
@@ -60,8 +62,8 @@ func (r *registry) pickConnections(purpose pickPurpose, count int, now time.Dura
 		if len(picked) >= count {
 			break
 		}
-		if nextTime := &c.pickTimes[purpose]; now >= *nextTime {
-			*nextTime, picked = now+pickIntervals[purpose], append(picked, c)
+		if c.pickTimes[purpose] == 0 || now-c.pickTimes[purpose] >= pickIntervals[purpose] {
+			c.pickTimes[purpose], picked = now, append(picked, c)
 		}
 	}
 	return picked
@@ -125,7 +127,7 @@ func (g *Gateway) evictConnections(now time.Duration) {
 func (c *connection) queueDrain(now time.Duration) {
 	if c.drainTime == 0 {
 		c.drainTime = now
-		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+		c.queueResponse(c.gateway.newDrainLine())
 	} else if now-c.drainTime >= drainTicks*c.gateway.timeouts.Tick {
 		c.queueClose("unavailable", ws.StatusGoingAway)
 	}

@@ -18,6 +18,7 @@ const (
 	Imports           Area = 'i'
 	JobQueue          Area = 'j'
 	JobRecords        Area = 'k'
+	ServerLeases      Area = 'l'
 	ServerReports     Area = 's'
 	CatalogVersions   Area = 'v'
 	WaitingGoVersions Area = 'w'
@@ -31,6 +32,7 @@ var descriptions = map[Area]string{
 	Imports:           "import progress",
 	JobQueue:          "job queue",
 	JobRecords:        "job records",
+	ServerLeases:      "server leases",
 	ServerReports:     "server reports",
 	CatalogVersions:   "versions",
 	WaitingGoVersions: "waiting Go versions",

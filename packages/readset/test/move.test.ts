@@ -1,20 +1,16 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { ClientOptions } from "readset/client";
-import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
 import { api } from "./api";
 import { createClient, startMockServer, type MockConnection } from "./support/mock-server";
 import { waitUntil } from "./support/wait";
-
-const MOCK_ROUND_TRIP_MS = 60_000; // no dial is hedged on a busy machine
 
 function waitUntilClosed({ socket }: MockConnection): Promise<boolean> {
   return waitUntil(() => socket.readyState === socket.CLOSED);
 }
 
 async function connectToFirst(t: TestContext, hellos: object[], options: Partial<ClientOptions> = {}) {
-  t.mock.getter(Path.prototype, "roundTripMs", () => MOCK_ROUND_TRIP_MS);
   const servers = await Promise.all(hellos.map((hello) => startMockServer(t, hello)));
   const client = createClient(t, { urls: servers.map(({ url }) => url), ...options });
   client.subscribe(api.logs.read, { id: "a" });
@@ -22,10 +18,10 @@ async function connectToFirst(t: TestContext, hellos: object[], options: Partial
 }
 
 /** Resolves once the client has closed its next socket to `server`, having sent nothing on it. */
-async function expectOnlyProbe(server: { accept(): Promise<MockConnection> }): Promise<void> {
-  const probe = await server.accept();
-  await waitUntilClosed(probe);
-  assert.deepEqual(probe.unreadLines, []);
+async function expectUnusedSocket(server: { accept(): Promise<MockConnection> }): Promise<void> {
+  const unused = await server.accept();
+  await waitUntilClosed(unused);
+  assert.deepEqual(unused.unreadLines, []);
 }
 
 test("a client that has moved returns to its first server once that has room, and resumes there", async (t) => {
@@ -45,7 +41,7 @@ test("a client that has moved returns to its first server once that has room, an
   for (const state of [{ avoid: true }, { avoid: false, delayMs: 501 }]) {
     Object.assign(hello, state);
     findFailbackTimer()!.arguments[0]();
-    await expectOnlyProbe(first);
+    await expectUnusedSocket(first);
   }
   hello.delayMs = 500;
   findFailbackTimer()!.arguments[0]();
@@ -59,13 +55,11 @@ for (const [reason, move, worse, better] of [
   ["overloaded", {}, { avoid: true }, {}],
 ] as const) {
   test(`a client leaves a server that is ${reason} only for a better one`, async (t) => {
-    const { servers, client } = await connectToFirst(t, [{}, worse, better]);
+    const { servers } = await connectToFirst(t, [{}, worse, better]);
     const connection = await servers[0]!.accept();
     const subscribe = await connection.receive();
     await connection.send({ type: "move", ...move });
-    await expectOnlyProbe(servers[1]!);
-    assert.equal(client.getConnectionState().url, servers[0]!.url);
-    await connection.send({ type: "move", ...move });
+    await expectUnusedSocket(servers[1]!);
     assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
     await waitUntilClosed(connection);
   });
@@ -113,31 +107,22 @@ test("a move passes a server that refuses", async (t) => {
   assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
 });
 
-test("a move gives a server a second before it dials another", async (t) => {
-  const { servers } = await connectToFirst(t, [{}, {}, {}]);
-  const connection = await servers[0]!.accept();
-  await connection.receive();
-  const timers = t.mock.method(globalThis, "setTimeout");
-  await connection.send({ type: "move", maxDelayMs: 700 });
-  await servers[1]!.accept();
-  const delays = timers.mock.calls.map((call) => call.arguments[1]);
-  assert.ok(delays.includes(1000 + 2 * MOCK_ROUND_TRIP_MS), `no hedge of 1 s among the timers ${delays.join(", ")}`);
-});
-
-test("a probe reports the delay of another server", async (t) => {
-  const { servers } = await connectToFirst(t, [{}, { delayMs: 42 }]);
-  const connection = await servers[0]!.accept();
-  await connection.receive();
-  await connection.send({ type: "probe" });
-  assert.deepEqual(await connection.receive(), { type: "probed", delayMs: 42 });
-  await expectOnlyProbe(servers[1]!);
-});
+for (const type of ["drain", "move"]) {
+  test(`a client dials only the server that a ${type} line names`, async (t) => {
+    const { servers } = await connectToFirst(t, [{}, {}, {}]);
+    const connection = await servers[0]!.accept();
+    const subscribe = await connection.receive();
+    await connection.send({ type, servers: ["http://untrusted.invalid", servers[2]!.url] });
+    assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
+    assert.equal(servers[1]!.countConnections(), 0);
+  });
+}
 
 test("a new connection avoids a server only if it has a choice", async (t) => {
   for (const expectedIndex of [0, 1]) {
     const { servers } = await connectToFirst(t, [{ avoid: true }, { avoid: expectedIndex === 0 }]);
     assert.equal((await (await servers[expectedIndex]!.accept()).receive()).type, "subscribe");
-    await expectOnlyProbe(servers[1 - expectedIndex]!);
+    await expectUnusedSocket(servers[1 - expectedIndex]!);
   }
 });
 

@@ -5,7 +5,7 @@ import { ServerList, type ServerOptions } from "../src/client/servers";
 function listNames(urls: string[], options: ServerOptions, advertisedUrls?: string[]): string[] {
   const servers = new ServerList(urls, options);
   servers.adoptUrls(servers.first, advertisedUrls);
-  return [servers.first, ...servers.listSuccessors(servers.first)].map(({ name }) => name);
+  return servers.listCandidates().map(({ name }) => name);
 }
 
 /** The tests of the Go client expect the same order. */

@@ -1,44 +1,78 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer, type AddressInfo, type Socket } from "node:net";
-import { test, type TestContext } from "node:test";
-import { dialBestServer, DialedSocket, probeServers } from "../src/client/dial";
-import { Path } from "../src/client/path";
-import { ServerList } from "../src/client/servers";
-import { api } from "./api";
-import { connectToMock, createClient, startMockServer } from "./support/mock-server";
+import { test } from "node:test";
+import { connectToMock } from "./support/mock-server";
 import { Simulation } from "./support/simulation";
 
-const INTERVAL_MS = 60_000;
+const listUrls = (count: number) => Array.from({ length: count }, (_, index) => `http://server-${index}.invalid`);
 
-/** Connects a client whose silence timeout has doubled, because its first server sent nothing after `hello`. */
-async function connectAfterSilence(t: TestContext) {
-  const silent = await startMockServer(t, { heartbeatIntervalMs: 200 });
-  const refusing = await startMockServer(t, { version: 2 }); // takes the probe, so that `next` gets one connection
-  const next = await startMockServer(t, { heartbeatIntervalMs: INTERVAL_MS });
-  const timers = t.mock.method(globalThis, "setTimeout");
-  let nowMs = 0;
-  t.mock.method(performance, "now", () => nowMs);
-  createClient(t, { urls: [silent.url, refusing.url, next.url] }).subscribe(api.logs.read, { id: "a" });
-  const connection = await next.accept();
-  const { id } = await connection.receive();
-  /** Returns the client's silence timeout after the result, in heartbeat intervals. */
-  return async function sendResultAfter(intervalCount: number): Promise<number> {
-    nowMs += intervalCount * INTERVAL_MS;
-    await connection.send({ type: "result", id, timestamp: nowMs, value: [nowMs] });
-    const delays = timers.mock.calls.map((call) => call.arguments[1] ?? 0);
-    return Math.round(delays.findLast((delayMs) => delayMs > INTERVAL_MS)! / INTERVAL_MS);
-  };
+/** Connects a client on virtual time, and returns just after a heartbeat. */
+async function connectInSimulation(urls: string[], isBrowser = false) {
+  const simulation = new Simulation(1, { retentionMs: Infinity, isBrowser });
+  const counts = { request: 0 };
+  simulation.openSession = () => ({ handleLine: () => void counts.request++, close: () => undefined });
+  const client = new (simulation.loadPage(new Map()).ReadsetClient)({ urls, shuffle: false, storage: null });
+  const subscription = client.subscribe("m:q", {});
+  await simulation.advanceTime(8020);
+  return { simulation, client, subscription, counts };
 }
 
-test("a busy connection, which gets no heartbeat, returns to the normal silence timeout", async (t) => {
-  const sendResultAfter = await connectAfterSilence(t);
-  assert.deepEqual([await sendResultAfter(0.1), await sendResultAfter(0.6), await sendResultAfter(0.6)], [2, 2, 1]);
+for (const [name, urlCount, silentDialCount, isBrowser] of [
+  ["a zone of silent servers", 12, 3, false],
+  ["a silent server behind one URL", 1, 9, false],
+  ["a silent server behind one URL, in a browser", 1, 3, true],
+] as const) {
+  test(`a client passes ${name} within 1.7 s`, async () => {
+    const { simulation, counts } = await connectInSimulation(listUrls(urlCount), isBrowser);
+    simulation.silentSocketCount = 1 + silentDialCount;
+    await simulation.advanceTime(1700);
+    assert.deepEqual([counts.request, simulation.dialedUrls.length], [2, 2 + silentDialCount]);
+  });
+}
+
+test("a client stays while no server answers, and disconnects after 3.3 s", async () => {
+  const { simulation, client, counts } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = Infinity;
+  await simulation.advanceTime(2370);
+  simulation.silentSocketCount = 0;
+  await simulation.advanceTime(8030);
+  assert.equal(counts.request, 1);
+  simulation.silentSocketCount = Infinity;
+  await simulation.advanceTime(3300);
+  assert.match(String(client.getConnectionState().error), /sent nothing/);
 });
 
-test("results that each take longer than a heartbeat interval keep the longer silence timeout", async (t) => {
-  const sendResultAfter = await connectAfterSilence(t);
-  assert.deepEqual([await sendResultAfter(1.5), await sendResultAfter(0.1), await sendResultAfter(1.5)], [2, 2, 2]);
+test("known issue, expected to fail: after a silence, a client dials many servers that take 900 ms", async () => {
+  const { simulation } = await connectInSimulation(listUrls(12));
+  simulation.silentSocketCount = Infinity;
+  await simulation.advanceTime(1900);
+  assert.throws(() => assert.ok(simulation.dialedUrls.length <= 1 + 2));
+});
+
+test("a dead zone of four minutes does not make Chromium delay the next WebSocket", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(3), true);
+  simulation.isOnline = false;
+  simulation.disconnectAll();
+  await simulation.advanceTime(240_000);
+  // Chromium waits up to 5 s times 2 ** (failureCount - 16), for the failures of the last four minutes.
+  const failureCount = simulation.dialedUrls.length - 1;
+  assert.ok(failureCount <= 10, `failureCount is ${failureCount}`);
+  simulation.isOnline = true;
+  await simulation.advanceTime(3100);
+  assert.equal(client.getConnectionState().status, "connected");
+});
+
+test("a paused client opens no socket, and sends its mutations once it resumes", async () => {
+  const { simulation, client, subscription, counts } = await connectInSimulation(listUrls(1));
+  client.pause();
+  client.setAuth(undefined);
+  void client.mutate("m:claim", {});
+  await simulation.advanceTime(3600_000);
+  assert.deepEqual([client.getConnectionState().status, subscription.getState().isStale], ["paused", true]);
+  assert.equal(simulation.dialedUrls.length, 1);
+  client.resume();
+  client.resume();
+  await simulation.advanceTime(100);
+  assert.deepEqual([simulation.dialedUrls.length, counts.request], [2, 3]);
 });
 
 test("the parts of a message are joined", async (t) => {
@@ -49,74 +83,6 @@ test("the parts of a message are joined", async (t) => {
   connection.socket.send(Buffer.from("\ufeff"));
   connection.socket.send('z"}');
   assert.equal((await subscription.waitForTimestamp(2)).value, "é\ufeffz");
-});
-
-test("a dial and a probe reach a server behind silent ones before those time out", async (t) => {
-  const openSockets = new Set<Socket>();
-  const silent = createServer((socket) => {
-    openSockets.add(socket.resume().on("error", () => undefined));
-  }).listen(0, "127.0.0.1");
-  await once(silent, "listening");
-  t.after(() => {
-    for (const socket of openSockets) socket.destroy();
-    silent.close();
-  });
-  const silentUrls = ["a", "b", "c"].map(
-    (name) => `http://127.0.0.1:${(silent.address() as AddressInfo).port}/${name}`,
-  );
-  const [refusing, healthy] = [await startMockServer(t, { version: 2 }), await startMockServer(t)];
-  const servers = new ServerList([...silentUrls, refusing.url, healthy.url], { shuffle: false });
-  const [path, signal] = [new Path(), AbortSignal.timeout(INTERVAL_MS)];
-  t.mock.getter(path, "allowanceMs", () => 2 * INTERVAL_MS);
-  const sockets = await Promise.all([
-    dialBestServer(servers, servers.first, false, path, signal),
-    probeServers(servers.listAlternatives(servers.first, 0), path, signal),
-  ]);
-  assert.deepEqual(
-    sockets.map((socket) => socket?.server.url),
-    [healthy.url, healthy.url],
-  );
-});
-
-/** Returns how many of 11 servers a probe dials during a first handshake of `handshakeMs`. */
-async function countProbeDials(t: TestContext, handshakeMs: number, isSilent?: () => boolean): Promise<number> {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const socket = { close: () => undefined };
-  const dial = t.mock.method(DialedSocket, "dial", () => {
-    return new Promise((resolve) => setTimeout(() => resolve(socket), handshakeMs));
-  });
-  const urls = Array.from({ length: 12 }, (_, index) => `http://server-${index}.invalid`);
-  const servers = new ServerList(urls, { shuffle: false });
-  const candidates = servers.listAlternatives(servers.first, 0);
-  const probe = probeServers(candidates, new Path(), new AbortController().signal, isSilent);
-  for (let elapsedMs = 0; elapsedMs < handshakeMs; elapsedMs++) t.mock.timers.tick(1);
-  assert.equal(await probe, socket);
-  return dial.mock.callCount();
-}
-
-test("a move dials one of many busy servers", async (t) => {
-  assert.equal(await countProbeDials(t, 900), 1);
-});
-
-test("known issue, expected to fail: the probe after a silence dials many busy servers", async (t) => {
-  const dialCount = await countProbeDials(t, 900, () => true);
-  assert.throws(() => assert.ok(dialCount <= 2, `dialCount is ${dialCount}`));
-});
-
-test("known issue, expected to fail: the failed dials of one minute make Chromium delay later ones", async () => {
-  const simulation = new Simulation(1, { retentionMs: Infinity });
-  simulation.isOnline = false;
-  let attemptCount = 0;
-  const { ReadsetClient } = simulation.loadPage(new Map());
-  const client = new ReadsetClient({
-    urls: "http://server.invalid",
-    storage: null,
-    getToken: () => void attemptCount++,
-  });
-  await simulation.advanceTime(60_000);
-  client.close();
-  // From 16 failures for each success, Chromium delays a new WebSocket by 1 to 5 s.
-  assert.throws(() => assert.ok(attemptCount < 16, `attemptCount is ${attemptCount}`));
 });
 
 test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {

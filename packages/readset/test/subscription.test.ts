@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { createServer, type AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { ReadsetClient } from "readset/client";
 import { applySplices } from "../src/client/protocol";
@@ -64,7 +63,7 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
   const { id } = await first.receive();
   await first.send({ type: "result", id, timestamp: 7, value: [1] });
 
-  const second = await healthy.accept(); // the probe becomes the connection
+  const second = await healthy.accept();
   assert.notEqual(first.pingCount, 0);
   const hash = createHash("sha256").update("[1]").digest("hex").slice(0, 32);
   assert.deepEqual((await second.receive())["resume"], { timestamp: 7, hash });
@@ -78,18 +77,6 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
     pendingMutationCount: 0,
     storageError: undefined,
   });
-});
-
-test("a silent server that answers while no other does keeps its client", async (t) => {
-  const slow = await startMockServer(t, { heartbeatIntervalMs: 1500 });
-  const next = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
-  await once(next, "listening");
-  t.after(() => next.close());
-  const client = createClient(t, { urls: [slow.url, `http://127.0.0.1:${(next.address() as AddressInfo).port}`] });
-  const connection = await slow.accept();
-  await once(next, "connection");
-  await connection.send({ type: "heartbeat" });
-  assert.deepEqual([client.getConnectionState().status, client.getConnectionState().url], ["connected", slow.url]);
 });
 
 for (const [name, line] of Object.entries({

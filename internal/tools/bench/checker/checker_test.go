@@ -252,7 +252,7 @@ func TestCoalescedCommitsEachCount(t *testing.T) {
 	assert.Positive(t, findings.Windows[0].UnannouncedDelayCount)
 }
 
-func TestLostSocketCountsAsResumeTime(t *testing.T) {
+func TestPushDelayIncludesTheReconnect(t *testing.T) {
 	t.Parallel()
 	run := newTestRun()
 	run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
@@ -260,7 +260,7 @@ func TestLostSocketCountsAsResumeTime(t *testing.T) {
 	run.window.ServerFailureTime = time.Millisecond
 
 	findings := run.check()
-	assert.Empty(t, findings.Violations)
+	assert.Contains(t, findings.Violations, LateUpdate)
 	assert.Equal(t, run.getLastBoardPush().ReceivedAt-time.Millisecond, findings.Windows[0].Resume.Max)
 }
 

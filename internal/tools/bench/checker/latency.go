@@ -19,7 +19,7 @@ const slowMutationDuration = 250 * time.Millisecond
 // subscription is stale.
 const maxUnannouncedDelay = 2 * MaxPushDelay
 
-// maxRecoveryDelay bounds an update that MaxPushDelay does not: a client has that time to leave its server, and 5 s to resume.
+// maxRecoveryDelay bounds an update from the end of a window that allows late ones.
 const maxRecoveryDelay = MaxPushDelay + 5*time.Second
 
 // delayedQueries decides which queries P7 lets a window's fault delay.
@@ -262,16 +262,8 @@ func (r *deliveryRecorder) findEndOfLateness(dueFrom history.Time) history.Time 
 	return dueFrom
 }
 
-// recordPushDelay returns the delay to which MaxPushDelay applies. A client that leaves its server knows that its
-// results are stale, so the delay ends there, and its time to resume is measured instead.
+// recordPushDelay returns the delay to which MaxPushDelay applies, which includes any reconnect.
 func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, dueFrom, receivedAt history.Time) time.Duration {
-	lossTimes := subscription.Connection.LossTimes
-	if isWaitingSince(lossTimes, subscription, dueFrom, min(dueFrom, receivedAt)) {
-		return 0
-	}
-	if index, _ := slices.BinarySearch(lossTimes, dueFrom); index < len(lossTimes) {
-		receivedAt = min(receivedAt, lossTimes[index])
-	}
 	delay := getElapsed(dueFrom, receivedAt)
 	r.second.MaxPushDelay = max(r.second.MaxPushDelay, delay)
 	for _, index := range r.windowIndexes {

@@ -285,7 +285,6 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 		report.requireAtMost(name+"mutation outage", result.MutationOutage, outageBound)
 	}
 	i.evaluateSlowFault(findings, name, &result, &report.Verdict)
-	// The time limit of P4 is suspended while a client resumes, whatever made it leave its server.
 	if !i.windows[i.whole.windowIndex].AllowsLateUpdates || i.fault.slowsNode {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
 		report.requireAtMost(name+"failback p99", result.Failback.P99, resumeBound)

@@ -41,7 +41,7 @@ type OverloadPoint struct {
 	// GoodputFraction is the goodput over the capacity.
 	GoodputFraction float64 `json:"goodputFraction"`
 	Figures
-	// Resume is the time that the clients of ReconnectCount waited, which PushDelay leaves out.
+	// Resume is the time that the clients of ReconnectCount waited.
 	Resume            Latency  `json:"resume"`
 	LateUpdateCount   int64    `json:"lateUpdateCount"`
 	StoragePeakMemory int64    `json:"storagePeakMemoryMiB"`

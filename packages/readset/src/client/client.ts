@@ -131,7 +131,7 @@ export class ReadsetClient {
         if (this.#state.status === "closed") return;
         this.#mutations.handleDisconnect();
         this.#registry.handleDisconnect(isFailure);
-        this.#updateState({ status: "connecting", error });
+        this.#updateState({ status: this.#connection.isPaused ? "paused" : "connecting", error });
         this.#registry.notifyObservers();
       },
       handleLeaseChange: () => this.#registry.handleLeaseChange(),
@@ -296,6 +296,18 @@ export class ReadsetClient {
   setAffinityKey(affinityKey: string | undefined): void {
     this.#checkOpen();
     this.#connection.setAffinityKey(affinityKey);
+  }
+
+  /** Closes the connection until `resume`, as while an app is in the background. Results are stale, and requests wait. */
+  pause(): void {
+    this.#checkOpen();
+    this.#connection.setPaused(true);
+  }
+
+  /** Ends a `pause`, and connects at once. */
+  resume(): void {
+    this.#checkOpen();
+    this.#connection.setPaused(false);
   }
 
   getConnectionState(): ConnectionState {

@@ -1,8 +1,7 @@
 import { getBackoffMs } from "./backoff.js";
-import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS, probeServers } from "./dial.js";
+import { DIAL_TIMEOUT_MS, Dialer, HEDGE_DELAY_MS } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
 import { Lease, LeaseClock } from "./lease.js";
-import { MIN_PATH_PING_ID, Path } from "./path.js";
 import {
   decodeError,
   type AddressedLine,
@@ -10,15 +9,15 @@ import {
   type ConnectionLine,
   type HeartbeatLine,
   type HomeRules,
-  type HelloLine,
 } from "./protocol.js";
 import type { Server, ServerList } from "./servers.js";
+import type { DialedSocket } from "./socket.js";
 import { fetchToken, getIdentityKey, type GetToken } from "./token.js";
 import { Watchdog } from "./watchdog.js";
 
 /** Losing a connection of this age restarts the backoff. */
 const STABLE_CONNECTION_MS = 5000;
-/** A client that is not on its first server probes it after a delay in this range, and returns once it has room. */
+/** A client that is not on its first server dials it after a delay in this range, and returns once it has room. */
 const MIN_FAILBACK_DELAY_MS = 10_000;
 const MAX_FAILBACK_DELAY_MS = 70_000;
 /** The highest delay of a server that has room. A delay includes the round trip of most of its clients. */
@@ -51,7 +50,7 @@ type TimerName = "reconnect" | "authentication" | "token" | "failback" | "lease"
 
 /** One attempt to connect, and the connection that results. Events of an attempt that is not current are ignored. */
 interface Attempt {
-  /** Its end also closes the attempt's probes. */
+  /** Its end also closes the attempt's dials. */
   readonly lifetime: AbortController;
   dialed?: DialedSocket;
   token: string;
@@ -62,10 +61,9 @@ interface Attempt {
   lease?: Lease;
   lastKeepaliveMs: number;
   unsentText: string;
-  /** Of the successors that were down or no better. */
-  skipCount: number;
-  isProbing: boolean;
   isMoving: boolean;
+  /** Of the last `move` line. */
+  maxTargetDelayMs?: number | undefined;
 }
 
 /** Keeps one authenticated WebSocket open to one of several servers. */
@@ -75,16 +73,17 @@ export class Connection {
   readonly #servers: ServerList;
   readonly #listener: ConnectionListener;
   readonly #timers = new Map<TimerName, ReturnType<typeof setTimeout>>();
-  readonly #path: Path;
+  readonly #dialer: Dialer;
   readonly #watchdog: Watchdog;
   readonly clock = new LeaseClock();
   #getToken: GetToken | undefined;
   #attempt: Attempt | undefined;
-  /** The open probe that ended the last attempt, until the next attempt takes it. */
+  /** The open socket that ended the last attempt, until the next attempt takes it. */
   #successor: DialedSocket | undefined;
   #server: Server;
-  /** Whether the next attempt starts at the first server, and ends at `#server`. See `dialBestServer`. */
-  #isFailback = false;
+  /** The server of the last connection, which the next attempt dials last, and the servers that it has named. */
+  #previous: { server: Server; targetUrls?: readonly string[] | undefined } | undefined;
+  #isPaused = false;
   #failureCount = 0;
   #needsFreshToken = false;
 
@@ -94,8 +93,8 @@ export class Connection {
     getToken: GetToken | undefined,
     listener: ConnectionListener,
   ) {
-    this.#path = new Path(maxStalenessMs);
-    this.#watchdog = new Watchdog(this.#path);
+    this.#dialer = new Dialer(maxStalenessMs);
+    this.#watchdog = new Watchdog(this.#dialer);
     this.#servers = servers;
     this.#server = servers.first;
     this.#getToken = getToken;
@@ -139,13 +138,28 @@ export class Connection {
 
   /** Replaces the connection, if there is one. */
   restart(cause: Error): void {
-    if (this.isConnected) this.#reconnect(cause, 0);
+    if (!this.isConnected) return;
+    this.#previous = undefined;
+    this.#reconnect(cause, 0);
+  }
+
+  get isPaused(): boolean {
+    return this.#isPaused;
+  }
+
+  /** With true, closes the connection, and opens none until it is called with false. */
+  setPaused(isPaused: boolean): void {
+    if (isPaused === this.#isPaused) return;
+    this.#isPaused = isPaused;
+    this.#failureCount = 0;
+    this.#previous = undefined;
+    this.#reconnect(new Error("the client was paused"), 0);
   }
 
   setAffinityKey(affinityKey: string | undefined): void {
     this.#servers.setAffinityKey(affinityKey);
     if (this.#attempt) void this.#tryFailback(this.#attempt);
-    else [this.#server, this.#isFailback] = [this.#servers.first, false];
+    else [this.#server, this.#previous] = [this.#servers.first, undefined];
   }
 
   close(): void {
@@ -166,13 +180,9 @@ export class Connection {
       token: "",
       unsentText: "",
       lastKeepaliveMs: this.clock.readMs(),
-      skipCount: 0,
-      isProbing: false,
       isMoving: false,
     };
     this.#attempt = attempt;
-    const isFailback = this.#isFailback;
-    this.#isFailback = false;
     try {
       if (this.#getToken) {
         attempt.token = await fetchToken(this.#getToken, this.#needsFreshToken, attempt.lifetime.signal);
@@ -187,8 +197,13 @@ export class Connection {
       if (this.#attempt !== attempt) return;
       const successor = this.#successor?.isOpen ? this.#successor : undefined;
       this.#successor = undefined;
-      const { signal } = attempt.lifetime;
-      const dialed = successor ?? (await dialBestServer(this.#servers, this.#server, isFailback, this.#path, signal));
+      const race = {
+        listCandidates: () => this.#listCandidates(),
+        isAcceptable: ({ server, hello }: DialedSocket) =>
+          !this.#servers.adoptUrls(server, hello.servers) && !hello.avoid,
+        acceptsAny: true,
+      };
+      const dialed = successor ?? (await this.#dialer.runRace(race, attempt.lifetime.signal));
       if (this.#attempt === attempt) this.#useSocket(attempt, dialed);
       else dialed.close();
     } catch (cause) {
@@ -196,14 +211,20 @@ export class Connection {
     }
   }
 
+  #listCandidates(): Server[] {
+    const skipCount = Math.max(0, this.#failureCount - 1);
+    return this.#servers.listCandidates(this.#previous?.server, this.#previous?.targetUrls, skipCount);
+  }
+
   #useSocket(attempt: Attempt, dialed: DialedSocket): void {
     attempt.dialed = dialed;
     this.#server = dialed.server;
-    attempt.lease = new Lease(this.#path.maxStalenessMs);
+    this.#previous = { server: dialed.server };
+    attempt.lease = new Lease(this.#dialer.maxStalenessMs);
     const lines: ClientLine[] = [attempt.lease.createPing(this.clock.readMs(), 0)];
     if (attempt.token !== "") lines.push({ type: "authenticate", token: attempt.token });
     dialed.send(lines.map((line) => JSON.stringify(line)).join("\n"));
-    this.#setTimer("authentication", DIAL_TIMEOUT_MS + this.#path.allowanceMs, () => {
+    this.#setTimer("authentication", DIAL_TIMEOUT_MS, () => {
       this.#failOver(attempt, new Error(`${this.url} did not answer the token`));
     });
     const handleMessage = (data: string): void => {
@@ -235,13 +256,10 @@ export class Connection {
     const line = JSON.parse(text) as AddressedLine | ConnectionLine;
     if (line.type === "heartbeat") {
       // The answer to a ping may precede a large result, and so says nothing about how long messages take.
-      if (line.id === undefined) this.#watchdog.recordUpdate();
-      else if (line.id >= MIN_PATH_PING_ID) this.#path.recordPong(line.id);
       this.#recordHeartbeat(attempt, attempt.lease!, line);
       return;
     }
     if (line.id !== undefined) {
-      this.#watchdog.recordUpdate();
       this.#listener.handleLine(line, text);
       return;
     }
@@ -263,13 +281,11 @@ export class Connection {
         }
         this.#markConnected(attempt);
         break;
-      case "probe":
-        void this.#reportOtherDelay(attempt);
-        break;
       case "move":
-        void this.#moveToNextServer(attempt, line.maxDelayMs);
+        void this.#moveToNextServer(attempt, line.servers, line.maxDelayMs);
         break;
       case "drain":
+        this.#previous = { server: this.#server, targetUrls: line.servers };
         this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} asked its clients to move`));
         break;
       case "error":
@@ -281,6 +297,8 @@ export class Connection {
   #recordHeartbeat(attempt: Attempt, lease: Lease, line: HeartbeatLine): void {
     const [nowMs, previousExpiryMs] = [this.clock.readMs(), lease.expiryMs];
     const ping = lease.recordHeartbeat(nowMs, line);
+    this.#dialer.roundTripMs = Math.min(lease.roundTripMs, HEDGE_DELAY_MS);
+    if (nowMs < previousExpiryMs && (line.timeMs ?? 0) >= lease.maxStalenessMs) this.#watchdog.recordTimelyRenewal();
     if (ping) attempt.dialed?.send(JSON.stringify(ping));
     if (nowMs >= previousExpiryMs || lease.expiryMs < previousExpiryMs) this.#checkLease(lease, true);
   }
@@ -296,39 +314,31 @@ export class Connection {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
     clearTimeout(this.#timers.get("authentication"));
-    const { heartbeatIntervalMs } = attempt.dialed!.hello;
     this.#watchdog.start({
-      heartbeatIntervalMs,
-      sendPing: () => this.send(this.#path.createPing()),
-      probeNextServer: (isSilent) =>
-        probeServers(this.#servers.listAlternatives(this.#server, 0), this.#path, attempt.lifetime.signal, isSilent),
-      leaveServer: (probe) => {
+      heartbeatIntervalMs: attempt.dialed!.hello.heartbeatIntervalMs,
+      sendPing: () => this.send({ type: "ping" }),
+      listCandidates: () => this.#servers.listCandidates(this.#server),
+      leaveServer: (successor) => {
         const cause = new Error(`${this.url} sent nothing, and did not answer a ping`);
-        if (probe) this.#reconnect(cause, 0, probe);
+        if (successor) this.#reconnect(cause, 0, successor);
         else this.#failOver(attempt, cause);
       },
     });
     this.#listener.handleConnect();
   }
 
-  /** Tells a late server the delay of a random other one. */
-  async #reportOtherDelay(attempt: Attempt): Promise<void> {
-    if (attempt.isProbing) return;
-    attempt.isProbing = true;
-    const others = this.#servers.listAlternatives(this.#server, Math.floor(Math.random() * 2 ** 31));
-    const probe = await probeServers(others.slice(0, 1), this.#path, attempt.lifetime.signal);
-    probe?.close();
-    attempt.isProbing = false;
-    if (probe && this.#attempt === attempt) this.send({ type: "probed", delayMs: probe.hello.delayMs ?? 0 });
-  }
-
-  async #moveToNextServer(attempt: Attempt, maxDelayMs: number | undefined): Promise<void> {
+  async #moveToNextServer(attempt: Attempt, targetUrls: string[] | undefined, maxDelayMs: number | undefined) {
+    attempt.maxTargetDelayMs = maxDelayMs;
     if (attempt.isMoving) return;
     attempt.isMoving = true;
-    const isBetter = maxDelayMs === undefined ? hasRoom : ({ delayMs = 0 }: HelloLine) => delayMs <= maxDelayMs;
-    const candidates = this.#servers.listAlternatives(this.#server, attempt.skipCount);
+    const isBetter = (dialed: DialedSocket) =>
+      attempt.maxTargetDelayMs === undefined
+        ? hasRoom(dialed)
+        : (dialed.hello.delayMs ?? 0) <= attempt.maxTargetDelayMs;
+    const all = this.#servers.listCandidates(this.#server, targetUrls);
+    // A single URL may be a load balancer.
+    const candidates = all.filter(({ name }) => all.length === 1 || name !== this.#server.name);
     await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`);
-    attempt.skipCount++;
     attempt.isMoving = false;
   }
 
@@ -352,7 +362,7 @@ export class Connection {
   async #tryMove(
     attempt: Attempt,
     candidates: readonly Server[],
-    isBetter: (hello: HelloLine) => boolean,
+    isBetter: (dialed: DialedSocket) => boolean,
     formatReason: (url: string) => string,
   ) {
     try {
@@ -360,9 +370,10 @@ export class Connection {
     } catch {
       return; // without a token, the client would lose a working connection
     }
-    const probe = await probeServers(candidates, this.#path, attempt.lifetime.signal);
-    if (!probe || this.#attempt !== attempt || !isBetter(probe.hello)) return probe?.close();
-    this.#reconnect(new Error(formatReason(probe.server.url)), 0, probe);
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter };
+    const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
+    if (!successor || this.#attempt !== attempt) return successor?.close();
+    this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);
   }
 
   #scheduleTokenRefresh(attempt: Attempt, delayMs: number): void {
@@ -391,6 +402,7 @@ export class Connection {
   /** Reports `identityKey` first, so that a request from a listener of the disconnect is the new user's. */
   #changeIdentity(identityKey?: string): void {
     this.#failureCount = 0;
+    this.#previous = undefined;
     this.#scheduleConnect(0);
     if (identityKey !== undefined) this.#listener.handleIdentity(identityKey);
     this.#listener.handleDisconnect(new Error("the identity changed"), false);
@@ -400,11 +412,9 @@ export class Connection {
     if (this.#attempt !== attempt) return;
     const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS;
     if (isStable) this.#failureCount = 0;
-    // The servers that rank before this one may have recovered, and then have the fewest clients.
-    const { first } = this.#servers;
-    this.#isFailback = isStable && this.#server.name !== first.name;
-    if (!this.#isFailback) this.#server = this.#servers.listSuccessors(this.#server)[0] ?? first;
-    this.#reconnect(cause, getBackoffMs(this.#failureCount++, retryAfterMs));
+    const delayMs = getBackoffMs(this.#failureCount++, retryAfterMs);
+    this.#server = this.#listCandidates()[0]!;
+    this.#reconnect(cause, delayMs);
   }
 
   #reconnect(cause: Error, delayMs: number, successor?: DialedSocket): void {
@@ -416,7 +426,7 @@ export class Connection {
     this.close();
     this.#successor = successor;
     this.#server = successor?.server ?? this.#server;
-    this.#setTimer("reconnect", delayMs, () => void this.#connect());
+    if (!this.#isPaused) this.#setTimer("reconnect", delayMs, () => void this.#connect());
   }
 
   #setTimer(name: TimerName, delayMs: number, callback: () => void): void {
@@ -425,7 +435,7 @@ export class Connection {
   }
 }
 
-function hasRoom({ avoid = false, delayMs = 0 }: HelloLine): boolean {
+function hasRoom({ hello: { avoid = false, delayMs = 0 } }: DialedSocket): boolean {
   return !avoid && delayMs <= MAX_ROOM_DELAY_MS;
 }
 

@@ -1,237 +1,136 @@
-import { WebSocket } from "isows";
 import { toError } from "./errors.js";
-import type { Path } from "./path.js";
-import { decodeUtf8, throwIfAborted } from "./platform.js";
-import { PROTOCOL_VERSION, type ConnectionLine, type HelloLine } from "./protocol.js";
-import type { Server, ServerList } from "./servers.js";
+import { throwIfAborted } from "./platform.js";
+import type { Server } from "./servers.js";
+import { DialedSocket, getSyncUrl } from "./socket.js";
 
-/** Covers the handshake and the hello. A slow path adds its allowance. */
-export const DIAL_TIMEOUT_MS = 3000;
+/** Bounds a race. */
+export const DIAL_TIMEOUT_MS = 10_000;
+/** This time and two round trips pass before another server is dialed too. */
+export const HEDGE_DELAY_MS = 190;
+/** The number of steps of a race after which that time doubles at each. It passes a silent zone. */
+const QUICK_STEP_COUNT = 4;
 /**
- * A new connection tries up to this many servers for one that is not to be avoided. Once one has answered, each of the
- * others gets `CANDIDATE_TIMEOUT_MS` and twice the time that the first took.
+ * From 16 failed WebSockets in a few minutes, Chromium delays each new one by seconds. So after this many, a page asks
+ * over HTTP before it dials, except once per `UNCHECKED_DIAL_INTERVAL_MS`, in case a proxy passes only WebSockets.
  */
-const MAX_CANDIDATE_COUNT = 4;
-const CANDIDATE_TIMEOUT_MS = 500;
-/**
- * How long a server may take to answer before the next one is dialed too. Later ones get half as long, since several
- * servers fail together, as in the loss of a zone. Two round trips add to each.
- */
-const PROBE_HEDGE_DELAY_MS = 250;
-const DIAL_HEDGE_DELAY_MS = 1000;
-const NORMAL_CLOSURE = 1000;
-const CLOSE_TIMEOUT_MS = 1000;
+const MAX_FAILED_DIAL_COUNT = 4;
+const UNCHECKED_DIAL_INTERVAL_MS = 40_000;
 
-/** A WebSocket whose hello has arrived. It keeps what the server sends until `listen` is called. */
-export class DialedSocket {
-  hello!: HelloLine;
-  handshakeMs = 0;
+/** Finds a server by dialing further ones while none has answered. See "Dialing" in docs/protocol.md. */
+export interface DialRace {
+  /** Returns at least one server, the best first. A hello may change it. */
+  listCandidates(): readonly Server[];
+  isAcceptable(dialed: DialedSocket): boolean;
+  /** The client's own server is silent. Otherwise all its clients may be dialing at once, so hedges come later. */
+  isUrgent?: boolean;
+  /** The first answer wins if no acceptable one follows within a step. */
+  acceptsAny?: boolean;
+}
 
-  readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
-  readonly #messages: string[] = [];
-  /** The parts of an incomplete message. */
-  readonly #parts: string[] = [];
+/** Opens the WebSockets of one client. */
+export class Dialer {
+  /** The delay of the last heartbeat, up to `HEDGE_DELAY_MS`. */
+  roundTripMs = 0;
 
-  private constructor(
-    readonly server: Server,
-    maxStalenessMs: number,
-  ) {
-    this.#socket = new WebSocket(
-      `${server.url.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync?parts=true&maxStalenessMs=${maxStalenessMs}`,
-    );
-    this.#socket.binaryType = "arraybuffer";
-  }
+  readonly #isBrowser = "origin" in globalThis;
+  #failedDialCount = 0;
+  #lastDialAt = 0;
+  /** A content security policy allows the WebSocket, but no HTTP request. */
+  #isHttpBlocked = false;
 
-  static async dial(server: Server, path: Path, timeoutMs: number, signal: AbortSignal): Promise<DialedSocket> {
-    throwIfAborted(signal);
-    const [startedAt, dialed] = [performance.now(), new DialedSocket(server, path.maxStalenessMs)];
-    const close = () => dialed.close();
-    signal.addEventListener("abort", close);
-    try {
-      dialed.hello = (await dialed.#receiveLine(timeoutMs, ({ type }) => type === "hello")) as HelloLine;
-      if (dialed.hello.version !== PROTOCOL_VERSION) {
-        throw new Error(`its version is ${dialed.hello.version}, and this client supports ${PROTOCOL_VERSION}`);
-      }
-    } catch (cause) {
-      close();
-      throw new Error(`cannot connect to ${server.url}: ${toError(cause).message}`, { cause });
-    } finally {
-      signal.removeEventListener("abort", close);
-    }
-    dialed.handshakeMs = performance.now() - startedAt;
-    return dialed;
-  }
+  constructor(readonly maxStalenessMs: number) {}
 
-  get isOpen(): boolean {
-    return this.#socket.readyState === WebSocket.OPEN;
-  }
-
-  send(text: string): void {
-    this.#socket.send(text);
-  }
-
-  /** Passes on every message, from the hello on. `onPart` reports progress within a large one. */
-  listen(onMessage: (data: string) => void, onPart: () => void, onClose: () => void): void {
-    this.#setMessageHandler(onMessage, onPart);
-    this.#socket.onerror = this.#socket.onclose = onClose;
-    this.#messages.splice(0).forEach(onMessage);
-    if (!this.isOpen) onClose();
-  }
-
-  /** Makes one ping, whose answer lowers the estimate of `path`. Returns false if there is none. */
-  async measureRoundTrip(path: Path, timeoutMs: number): Promise<boolean> {
-    const ping = path.createPing();
-    this.send(JSON.stringify(ping));
-    const pong = await this.#receiveLine(timeoutMs, ({ id }) => id === ping.id).catch(() => undefined);
-    if (pong) path.recordPong(ping.id);
-    return pong !== undefined;
-  }
-
-  close(code = NORMAL_CLOSURE): void {
-    const socket = this.#socket;
-    socket.close(code);
-    // In Node, a dead socket would keep the process alive for 30 s, while it waits for the peer's close frame.
-    if (socket.terminate) AbortSignal.timeout(CLOSE_TIMEOUT_MS).addEventListener("abort", () => socket.terminate?.());
-  }
-
-  #setMessageHandler(onMessage: (data: string) => void, onPart?: () => void): void {
-    this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      if (typeof data === "string") return onMessage(this.#parts.splice(0).join("") + data);
-      this.#parts.push(decodeUtf8(new Uint8Array(data)));
-      onPart?.();
+  /** Returns how many dials the step with `index` starts, and the time until the next. */
+  getStep(index: number, candidateCount: number, isUrgent = false): { dialCount: number; delayMs: number } {
+    const delayMs = (isUrgent ? 1 : 2) * HEDGE_DELAY_MS + 2 * this.roundTripMs;
+    // A load balancer sends a share of the dials to the silent server.
+    const dialCount = isUrgent && candidateCount === 1 && index < QUICK_STEP_COUNT && !this.#isBrowser ? index + 1 : 1;
+    // More dials would only queue up at paused servers.
+    const isExhausted = candidateCount > 1 && index >= Math.max(candidateCount, QUICK_STEP_COUNT);
+    return {
+      dialCount: isExhausted ? 0 : dialCount,
+      delayMs: delayMs * 2 ** Math.max(0, index + 1 - QUICK_STEP_COUNT),
     };
   }
 
-  #receiveLine(timeoutMs: number, isAwaited: (line: ConnectionLine) => boolean): Promise<ConnectionLine> {
-    let timer: ReturnType<typeof setTimeout>;
-    return new Promise<ConnectionLine>((resolve, reject) => {
-      timer = setTimeout(() => reject(new Error(`it sent nothing for ${Math.round(timeoutMs)} ms`)), timeoutMs);
-      this.#socket.onerror = this.#socket.onclose = () => reject(new Error("the socket has closed"));
-      this.#setMessageHandler((data) => {
-        this.#messages.push(data);
+  /** Returns the winner, or rejects with the first error. */
+  runRace(race: DialRace, signal: AbortSignal): Promise<DialedSocket> {
+    const [pending, dialCounts] = [new Map<AbortController, string>(), new Map<string, number>()];
+    const countDials = ({ name }: Server) => dialCounts.get(name) ?? 0;
+    const chooseNext = () => race.listCandidates().reduce((a, b) => (countDials(b) < countDials(a) ? b : a));
+    let fallback: DialedSocket | undefined;
+    let firstError: Error | undefined;
+    let stepTimer: ReturnType<typeof setTimeout> | undefined;
+    return new Promise((resolve, reject) => {
+      throwIfAborted(signal);
+      const cancelDial = (dial: AbortController) => pending.delete(dial) && dial.abort();
+      const finish = (winner = fallback) => {
+        clearTimeout(stepTimer);
+        clearTimeout(timeoutTimer);
+        signal.removeEventListener("abort", giveUp);
+        for (const dial of pending.keys()) cancelDial(dial);
+        if (winner !== fallback) fallback?.close();
+        if (winner) resolve(winner);
+        else reject(firstError ?? new Error(`cannot connect to ${race.listCandidates()[0]!.url}: it sent nothing`));
+      };
+      const giveUp = () => finish();
+      const dialNext = async () => {
+        const [server, dial] = [chooseNext(), new AbortController()];
+        // A browser starts no handshake with an address while another is in progress.
+        for (const [other, name] of pending) if (this.#isBrowser && name === server.name) cancelDial(other);
+        pending.set(dial, server.name);
+        dialCounts.set(server.name, countDials(server) + 1);
+        let dialed: DialedSocket | undefined;
         try {
-          for (const text of data.split("\n").filter((text) => text !== "")) {
-            const line = JSON.parse(text) as ConnectionLine;
-            if (isAwaited(line)) resolve(line);
-          }
+          dialed = await this.#dial(server, dial.signal);
+          throwIfAborted(dial.signal);
+          if (race.isAcceptable(dialed)) return finish(dialed);
+          if (race.acceptsAny) fallback ??= dialed;
         } catch (cause) {
-          reject(toError(cause));
+          if (pending.has(dial)) firstError ??= toError(cause);
         }
-      });
-    }).finally(() => clearTimeout(timer));
+        if (dialed !== fallback) dialed?.close();
+        if (!pending.delete(dial)) return;
+        if (countDials(chooseNext()) === 0) void dialNext();
+        else if (pending.size === 0) finish();
+      };
+      const startStep = (index: number) => {
+        if (fallback) return finish();
+        const { dialCount, delayMs } = this.getStep(index, race.listCandidates().length, race.isUrgent);
+        stepTimer = setTimeout(() => startStep(index + 1), delayMs);
+        for (let count = 0; count < dialCount; count++) void dialNext();
+      };
+      const timeoutTimer = setTimeout(giveUp, DIAL_TIMEOUT_MS);
+      signal.addEventListener("abort", giveUp);
+      startStep(0);
+    });
   }
-}
 
-/**
- * Returns the first of `candidates` to answer, or rejects with the first error. It starts the next dial after
- * `hedgeDelayMs` or a failure, if `shouldContinue` agrees, which gets the number of dials in progress.
- */
-function dialFirstAvailable(
-  candidates: readonly Server[],
-  path: Path,
-  signal: AbortSignal,
-  hedgeDelayMs: number,
-  shouldContinue: (pendingCount: number) => boolean,
-): Promise<DialedSocket> {
-  const [remaining, pending] = [[...candidates], new Set<AbortController>()];
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  let firstError: Error | undefined;
-  function stopDialing(): void {
-    remaining.length = 0;
-    clearTimeout(timer);
-    signal.removeEventListener("abort", stopDialing);
-    for (const dial of pending) dial.abort();
+  async #dial(server: Server, signal: AbortSignal): Promise<DialedSocket> {
+    try {
+      const hasFailed = this.#failedDialCount >= MAX_FAILED_DIAL_COUNT;
+      const isRecent = performance.now() - this.#lastDialAt < UNCHECKED_DIAL_INTERVAL_MS;
+      if (this.#isBrowser && hasFailed && isRecent && !this.#isHttpBlocked) await this.#checkReachable(server, signal);
+      this.#failedDialCount++;
+      this.#lastDialAt = performance.now();
+      const dialed = await DialedSocket.dial(server, this.maxStalenessMs, signal);
+      this.#failedDialCount = 0;
+      return dialed;
+    } catch (cause) {
+      throw new Error(`cannot connect to ${server.url}: ${toError(cause).message}`, { cause });
+    }
   }
-  return new Promise<DialedSocket>((resolve, reject) => {
-    async function dialNext(delayMs: number): Promise<void> {
-      const dial = new AbortController();
-      pending.add(dial);
-      clearTimeout(timer);
-      timer = setTimeout(continueDialing, delayMs + 2 * path.roundTripMs);
-      try {
-        const dialed = await DialedSocket.dial(
-          remaining.shift()!,
-          path,
-          DIAL_TIMEOUT_MS + path.allowanceMs,
-          dial.signal,
-        );
-        if (dial.signal.aborted) dialed.close();
-        resolve(dialed);
-        stopDialing();
-      } catch (cause) {
-        firstError ??= toError(cause);
-        pending.delete(dial);
-        continueDialing();
-        if (pending.size === 0) reject(firstError);
-      }
-    }
-    function continueDialing(): void {
-      if (remaining.length > 0 && shouldContinue(pending.size)) void dialNext(hedgeDelayMs / 2);
-    }
-    throwIfAborted(signal);
-    signal.addEventListener("abort", stopDialing);
-    void dialNext(hedgeDelayMs);
-  }).finally(stopDialing);
-}
 
-/**
- * Connects to the first of `candidates` to answer. With `isSilent`, it tries further ones early and only while that holds.
- * A move must not: all clients of a server may move at once, and early hedges would multiply the load on the others.
- */
-export function probeServers(
-  candidates: readonly Server[],
-  path: Path,
-  signal: AbortSignal,
-  isSilent?: () => boolean,
-): Promise<DialedSocket | undefined> {
-  const hedgeDelayMs = isSilent ? PROBE_HEDGE_DELAY_MS : DIAL_HEDGE_DELAY_MS;
-  return dialFirstAvailable(candidates, path, signal, hedgeDelayMs, isSilent ?? (() => true)).catch(() => undefined);
-}
-
-/**
- * Connects to `preferred`, to a successor if that is silent, or to a better server that the hello reveals. With
- * `isFailback`, `preferred` has just failed. The others are then probed by rank, since the first ones may still be down,
- * and `preferred` last, since only its connection may have failed.
- */
-export async function dialBestServer(
-  servers: ServerList,
-  preferred: Server,
-  isFailback: boolean,
-  path: Path,
-  signal: AbortSignal,
-) {
-  const candidates = isFailback
-    ? [...servers.listAlternatives(preferred, 0), preferred]
-    : [preferred, ...servers.listSuccessors(preferred)];
-  const hedgeDelayMs = isFailback ? PROBE_HEDGE_DELAY_MS : DIAL_HEDGE_DELAY_MS;
-  const shouldContinue = (pendingCount: number) => isFailback || pendingCount > 0;
-  const first = await dialFirstAvailable(candidates, path, signal, hedgeDelayMs, shouldContinue).catch(
-    (cause: unknown) => {
-      path.recordFailedDial();
-      throw cause;
-    },
-  );
-  path.recordHandshake(first.handshakeMs);
-  const target = first.server;
-  let start = target;
-  try {
-    if (servers.adoptUrls(target, first.hello.servers)) start = servers.first;
-  } catch (cause) {
-    first.close(); // `isTrustedServer` has thrown
-    throw cause;
-  }
-  for (const candidate of [start, ...servers.listSuccessors(start)].slice(0, MAX_CANDIDATE_COUNT)) {
-    if (candidate.name === target.name) {
-      if (!first.hello.avoid) break;
-      continue;
+  /** A server refuses this request with a 4xx status, and a proxy without a server with a 5xx status. */
+  async #checkReachable(server: Server, signal: AbortSignal): Promise<void> {
+    const handleViolation = () => (this.#isHttpBlocked = true);
+    globalThis.addEventListener?.("securitypolicyviolation", handleViolation);
+    try {
+      const { status } = await globalThis.fetch(getSyncUrl(server), { method: "HEAD", signal });
+      if (status >= 500) throw new Error(`its status is ${status}`);
+    } finally {
+      // The event may follow the failure.
+      setTimeout(() => globalThis.removeEventListener?.("securitypolicyviolation", handleViolation), HEDGE_DELAY_MS);
     }
-    const timeoutMs = CANDIDATE_TIMEOUT_MS + 2 * first.handshakeMs;
-    const other = await DialedSocket.dial(candidate, path, timeoutMs, signal).catch(() => undefined);
-    if (other && !other.hello.avoid) {
-      first.close();
-      return other;
-    }
-    other?.close();
   }
-  return first;
 }

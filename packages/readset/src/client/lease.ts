@@ -4,6 +4,7 @@ const DEFAULT_MAX_STALENESS_MS = 2000;
 const MAX_STALENESS_RANGE_MS = [1000, 3_600_000] as const;
 /** The clocks of a client and a server may drift apart by one part in this many. */
 const DRIFT_DIVISOR = 1000;
+const MAX_RETRIED_PING_ID = 3;
 /** Exceeds the usual difference between the readings of two clocks. */
 const CLOCK_TOLERANCE_MS = 10;
 
@@ -39,6 +40,9 @@ export class LeaseClock {
  * docs/protocol.md specifies it, with test vectors.
  */
 export class Lease {
+  /** The delay of the last heartbeat, without the allowance for drift. */
+  roundTripMs = 0;
+
   /** When the server's clock showed `serverMs`, the client's showed at least `clientMs`. */
   #anchor: { clientMs: number; serverMs: number } | undefined;
   /** Of the last renewal, on the server's clock. */
@@ -70,9 +74,13 @@ export class Lease {
     if (lagMs !== undefined) this.#completeMs = timeMs - lagMs;
     if (ping.isPending) return undefined;
     const delayMs = Math.max(1, nowMs - this.#toClientTime(timeMs));
+    this.roundTripMs = Math.max(0, nowMs - this.#anchor!.clientMs - (timeMs - this.#anchor!.serverMs));
     const [toleranceMs, pingAgeMs] = [Math.floor(this.maxStalenessMs / 10), nowMs - ping.sentAtMs];
     const hasChanged = Math.abs(delayMs - ping.delayMs) > toleranceMs;
+    // A first ping is often slow only because many clients connect at once.
+    const mayImprove = ping.id <= MAX_RETRIED_PING_ID && this.roundTripMs > Math.floor(toleranceMs / 10);
     const isDue =
+      (mayImprove && pingAgeMs >= ping.id * this.maxStalenessMs) ||
       (hasChanged && pingAgeMs >= Math.floor(this.maxStalenessMs / 4)) ||
       (delayMs > toleranceMs && pingAgeMs >= 10 * this.maxStalenessMs);
     return isDue ? this.createPing(nowMs, delayMs) : undefined;

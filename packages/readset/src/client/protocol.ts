@@ -36,7 +36,6 @@ export type ClientLine =
   | ({ type: "subscribe"; id: number; resume?: { timestamp: number; hash?: string } } & (Call | { group: Call[] }))
   | { type: "unsubscribe"; id: number }
   | PingLine
-  | { type: "probed"; delayMs: number }
   | { type: "advance"; id: number; timestamp: number }
   | ({ type: "query"; id: number } & Call)
   | ({ type: "mutation"; id: number; requestId: string; sequence?: number } & Call);
@@ -81,8 +80,8 @@ export type ConnectionLine =
       | { type: "error"; error: ErrorBody }
       | { type: "homes"; homes?: HomeRules }
       | { type: "servers"; servers: string[] }
-      | { type: "move"; maxDelayMs?: number }
-      | { type: "probe" | "drain" }
+      | { type: "move"; servers?: string[]; maxDelayMs?: number }
+      | { type: "drain"; servers?: string[] }
     ));
 
 const encoder = new TextEncoder();

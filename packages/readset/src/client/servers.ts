@@ -75,20 +75,16 @@ export class ServerList {
     return this.first.name !== previous.name;
   }
 
-  /** Returns the other servers, from the one after `current`. */
-  listSuccessors(current: Server): Server[] {
-    const index = this.#ordered.findIndex(({ name }) => name === current.name);
-    return [...this.#ordered.slice(index + 1), ...this.#ordered.slice(0, Math.max(index, 0))];
-  }
-
   /**
-   * Returns the servers other than `current` by rank, rotated by `skipCount`. Without any it returns `current`, which
-   * may be a load balancer.
+   * Returns all servers: those in `targetUrls`, the others, and then `current`. Each part is in the order of rank, and
+   * the servers before `current` are rotated by `skipCount`.
    */
-  listAlternatives(current: Server, skipCount: number): Server[] {
-    const others = this.#ordered.filter(({ name }) => name !== current.name);
-    if (others.length === 0) return [current];
-    return [...others.slice(skipCount % others.length), ...others.slice(0, skipCount % others.length)];
+  listCandidates(current?: Server, targetUrls: readonly string[] = [], skipCount = 0): Server[] {
+    const others = this.#ordered
+      .filter(({ name }) => name !== current?.name)
+      .sort((a, b) => Number(targetUrls.includes(b.name)) - Number(targetUrls.includes(a.name)));
+    const skipped = others.splice(0, skipCount % Math.max(1, others.length));
+    return [...others, ...skipped, ...this.#ordered.filter(({ name }) => name === current?.name)];
   }
 
   /** Puts proxies last, since they lead the clients of one key to different servers. */

@@ -53,7 +53,7 @@ export interface Subscription<State> {
 }
 
 export interface ConnectionState {
-  readonly status: "connecting" | "connected" | "closed";
+  readonly status: "connecting" | "connected" | "paused" | "closed";
   /** The server in use, or the next to be tried. */
   readonly url: string;
   /** While connecting, why the last connection or attempt ended. */

@@ -54,6 +54,9 @@ export class Simulation {
   readonly items = new Map<string, string>();
   storageFault: StorageFault = "none";
   isOnline = true;
+  readonly dialedUrls: string[] = [];
+  /** The sockets whose index in `dialedUrls` is below this receive nothing. */
+  silentSocketCount = 0;
   /** Replaces the model of a server that has only mutations. */
   openSession: ((sendLine: (line: object) => void) => ModelSession) | undefined;
   /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
@@ -68,7 +71,7 @@ export class Simulation {
 
   constructor(
     seed: number,
-    private readonly options: { retentionMs: number },
+    private readonly options: { retentionMs: number; isBrowser?: boolean },
   ) {
     this.#randomState = Math.imul(seed, 0x9e3779b1) || 1;
   }
@@ -118,7 +121,12 @@ export class Simulation {
     runBundle(
       module,
       () => ({ WebSocket: this.#createSocketClass(page) }),
-      { isSecureContext: true, navigator: { locks: this.#createLocks(page) } },
+      {
+        isSecureContext: true,
+        navigator: { locks: this.#createLocks(page) },
+        ...(this.options.isBrowser && { origin: "https://app.invalid" }),
+        fetch: () => (this.isOnline ? Promise.resolve({ status: 400 }) : Promise.reject(new Error("offline"))),
+      },
       {
         getItem: (key: string) => tabItems.get(key),
         setItem: (key: string, value: string) => tabItems.set(key, value),
@@ -201,21 +209,27 @@ export class Simulation {
   }
 
   #createSocketClass(page: Page) {
-    const openSocket = (socket: ModelSocket) => this.#openSocket(page, socket);
+    const openSocket = (socket: ModelSocket, url: string) =>
+      this.#openSocket(page, socket, this.dialedUrls.push(url) - 1);
     return class extends ModelSocket {
-      constructor() {
+      constructor(url: string) {
         super();
-        openSocket(this);
+        openSocket(this, url);
       }
     };
   }
 
-  #openSocket(page: Page, socket: ModelSocket): void {
+  #openSocket(page: Page, socket: ModelSocket, index: number): void {
     const [sendUp, sendDown] = [this.#createChannel(undefined), this.#createChannel(page)];
     const abortedSequences = new Set<number>();
     let user = "";
     const sendLine = (line: object) =>
-      sendDown(() => socket.readyState === ModelSocket.OPEN && socket.onmessage?.({ data: JSON.stringify(line) }));
+      sendDown(
+        () =>
+          socket.readyState === ModelSocket.OPEN &&
+          index >= this.silentSocketCount &&
+          socket.onmessage?.({ data: JSON.stringify(line) }),
+      );
     const session = this.openSession?.(sendLine);
     const disconnect = () => {
       session?.close();
@@ -226,7 +240,7 @@ export class Simulation {
     const sendHeartbeat = (id?: number) => {
       sendLine({ type: "heartbeat", id, timeMs: Math.ceil(this.#timeMs) + 1, lagMs: 2 });
     };
-    // Only a model with subscriptions needs a lease.
+    // Without subscriptions, the answers to pings suffice.
     const renewLease = () => {
       if (!session || socket.readyState !== ModelSocket.OPEN) return;
       sendHeartbeat();
@@ -252,7 +266,7 @@ export class Simulation {
     };
     if (!this.isOnline) return disconnect();
     this.#disconnects.add(disconnect);
-    sendLine({ type: "hello", version: 1, heartbeatIntervalMs: 3600_000 });
+    sendLine({ type: "hello", version: 1, heartbeatIntervalMs: session ? 800 : 3600_000 });
     renewLease();
   }
 

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+// keepaliveInterval is the time between pings during a long download. The server's own pings wait behind that, and it
+// drops a client from which it reads nothing for 40 s.
+const keepaliveInterval = 10 * time.Second
+
+// repairRoundTripCount is how long TCP may need to repair lost packets, which are no reason to leave a server.
+const repairRoundTripCount = 5
+
+var errSilent = errors.New("the server sent nothing, and did not answer a ping")
+
+// Read reads the socket, and fails when the server has been silent for too long: a black-holed socket, or that of a paused
+// server, reports no error by itself. It fails early only if another server answers first. A short fixed timeout would make
+// clients reconnect whenever the whole cluster or their own network is slow.
+func (c *connection) Read(buffer []byte) (count int, err error) {
+	maxStaleness := c.client.options.MaxStaleness
+	isSilentFor := func(timeout time.Duration) bool {
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+		count, err = c.socket.Read(buffer)
+		return count == 0 && errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	if time.Since(c.lastPingTime) >= keepaliveInterval && c.hasLapsed() {
+		c.sendPing()
+	}
+	if !isSilentFor(maxStaleness / 2) {
+		return count, err
+	}
+	c.sendPing()
+	silence, endSilence := context.WithCancel(c.lifetime)
+	defer endSilence()
+	isPingOverdue := make(chan struct{})
+	go c.leaveSilentServer(silence, isPingOverdue)
+	if !isSilentFor(hedgeDelay + repairRoundTripCount*time.Duration(c.client.roundTrip.Load())) { // also finds the waiting bytes if this process was the one that stalled
+		return count, err
+	}
+	close(isPingOverdue)
+	if !isSilentFor(maxStaleness) {
+		return count, err
+	}
+	return 0, errSilent
+}
+
+// leaveSilentServer replaces the connection, unless silence ends first.
+func (c *connection) leaveSilentServer(silence context.Context, isPingOverdue <-chan struct{}) {
+	client := c.client
+	successor, err := client.runRace(silence, dialRace{
+		listCandidates: func() []server { return client.servers.listCandidates(c.server, nil, 0) },
+		isAcceptable:   func(*dialedSocket) bool { return true },
+		isUrgent:       true,
+	})
+	if err != nil {
+		return
+	}
+	select {
+	case <-isPingOverdue:
+	case <-silence.Done():
+	}
+	c.adoptSuccessor(silence, successor, errSilent, 0)
+}
+
+// sendPing sends a ping that is no part of the lease. Only the reader calls it.
+func (c *connection) sendPing() {
+	c.lastPingTime = time.Now()
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.sendUrgent(outputItem{payload: encodeLine(&protocol.Request{Type: protocol.TypePing})})
+}

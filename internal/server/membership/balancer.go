@@ -1,0 +1,147 @@
+package membership
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// SampleInterval is the time between two calls of Balancer.Plan.
+	SampleInterval = 50 * time.Millisecond
+	// LateDelay is the delay from which a server moves its clients to one with at most half its delay.
+	LateDelay = 500 * time.Millisecond
+	// MaxDelay bounds the delays that servers compare.
+	MaxDelay = 10 * time.Second
+	// maxLoadDelay caps Sample.LoadDelay, so that a busy server still takes the clients of one that has failed.
+	maxLoadDelay = 400 * time.Millisecond
+	// creditPerDeparture is how many more clients a server may ask to move for each that has left.
+	creditPerDeparture = 32
+	// A server turns new clients away above fullFactor times the mean number of connections, and moves clients above
+	// excessFactor times the mean. Each bound also has connectionSlack.
+	fullFactor, excessFactor = 1.15, 1.25
+	connectionSlack          = 50
+)
+
+// Sample is the state of a server.
+type Sample struct {
+	// Delay is that of every push of this server, whatever its clients read.
+	Delay time.Duration
+	// LoadDelay would follow the clients to another server, as does the delay of a region or of admission. It keeps new clients
+	// away, and moves none.
+	LoadDelay       time.Duration
+	ConnectionCount int
+}
+
+// Plan is what a server does until its next Sample.
+type Plan struct {
+	// Delay and IsAvoided are what it tells new clients.
+	Delay     time.Duration
+	IsAvoided bool
+	// MoveCount clients are asked to move to a server whose delay is at most MaxTargetDelay, or if that is 0 to one with room.
+	MoveCount      int
+	MaxTargetDelay time.Duration
+	TargetURLs     []string
+	// StreamShare of the clients that cannot check a target before they leave are disconnected.
+	StreamShare float64
+}
+
+// Balancer decides which clients should leave one server. It does no I/O, and is safe for concurrent use.
+//
+// A View is up to a few seconds old, and older still on a server that is cut off, which cannot tell that from an outage of all
+// storage. So a client leaves only after it has checked its target, and the server asks one client per Sample until some do leave.
+type Balancer struct {
+	URL string // that the server advertises, or empty
+
+	mutex         sync.Mutex
+	credit        int
+	peakDelay     time.Duration // since the last TakePeakDelay
+	sampleTime    time.Duration
+	timelyTime    time.Duration // when the delay was last below LateDelay
+	impairedUntil time.Duration
+}
+
+// Plan takes a Sample at now, a time of host.Host.Now.
+func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// A process that lacks CPU misses samples, and must not move clients more slowly for that.
+	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
+	delay := min(sample.Delay, MaxDelay)
+	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
+	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
+	targets := slices.DeleteFunc(view.ListAvailable(LateDelay), func(lease Lease) bool { return lease.IsImpaired })
+	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, targets)
+	plan.IsAvoided = now < b.impairedUntil || count > fullFactor*mean
+	// The leases of the receivers trail, so the excess moves over a leaseDuration.
+	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
+	if delay < LateDelay {
+		b.timelyTime = now
+	} else {
+		plan.MaxTargetDelay = delay / 2
+		targets = view.ListAvailable(plan.MaxTargetDelay)
+		// All clients are asked at twice LateDelay, which leaves them half of the 2 s of a push to resume.
+		share := min(1, math.Pow(float64(delay-LateDelay)/float64(LateDelay), 2)*float64(elapsed)/float64(SampleInterval))
+		moveCount = max(1, share*float64(sample.ConnectionCount))
+		if b.credit > 0 || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
+			plan.StreamShare = share
+		}
+	}
+	if len(targets) == 0 || moveCount <= 0 {
+		b.credit = 0
+		return Plan{Delay: plan.Delay, IsAvoided: plan.IsAvoided}
+	}
+	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), 1+b.credit), ListURLs(targets)
+	b.credit -= plan.MoveCount - 1
+	return plan
+}
+
+// getMeanCount includes only the servers that clients can choose by their URL.
+func (b *Balancer) getMeanCount(ownCount int, available []Lease) float64 {
+	totalCount, serverCount := ownCount, 1
+	for _, lease := range available {
+		if b.URL != "" && lease.URL != "" && lease.URL != b.URL {
+			totalCount, serverCount = totalCount+lease.ConnectionCount, serverCount+1
+		}
+	}
+	return float64(totalCount) / float64(serverCount)
+}
+
+// RecordDeparture reports that a client has left after it was asked to move.
+func (b *Balancer) RecordDeparture(now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.credit += creditPerDeparture
+	if b.timelyTime < b.sampleTime { // without its clients, a slow server seems to keep up
+		b.impairedUntil = now + leaseRetention
+	}
+}
+
+// IsImpaired reports whether the server has lately lost clients because it was late.
+func (b *Balancer) IsImpaired(now time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return now < b.impairedUntil
+}
+
+// TakePeakDelay returns the highest Plan.Delay since the last call.
+func (b *Balancer) TakePeakDelay() (peak time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	peak, b.peakDelay = b.peakDelay, 0
+	return peak
+}
+
+// ListURLs returns the distinct advertised URLs of leases, in order.
+func ListURLs(leases []Lease) (urls []string) {
+	for _, lease := range leases {
+		if lease.URL != "" {
+			urls = append(urls, lease.URL)
+		}
+	}
+	slices.Sort(urls)
+	urls = slices.Compact(urls)
+	return urls[:min(len(urls), maxListedCount)]
+}

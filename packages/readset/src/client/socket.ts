@@ -1,0 +1,99 @@
+import { WebSocket } from "isows";
+import { toError } from "./errors.js";
+import { decodeUtf8, throwIfAborted } from "./platform.js";
+import { PROTOCOL_VERSION, type ConnectionLine, type HelloLine } from "./protocol.js";
+import type { Server } from "./servers.js";
+
+const NORMAL_CLOSURE = 1000;
+const CLOSE_TIMEOUT_MS = 1000;
+
+/** A WebSocket whose hello has arrived. It keeps what the server sends until `listen` is called. */
+export class DialedSocket {
+  hello!: HelloLine;
+
+  readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
+  readonly #messages: string[] = [];
+  /** The parts of an incomplete message. */
+  readonly #parts: string[] = [];
+
+  private constructor(
+    readonly server: Server,
+    maxStalenessMs: number,
+  ) {
+    this.#socket = new WebSocket(
+      `${getSyncUrl(server).replace(/^http/, "ws")}?parts=true&maxStalenessMs=${maxStalenessMs}`,
+    );
+    this.#socket.binaryType = "arraybuffer";
+  }
+
+  static async dial(server: Server, maxStalenessMs: number, signal: AbortSignal): Promise<DialedSocket> {
+    throwIfAborted(signal);
+    const dialed = new DialedSocket(server, maxStalenessMs);
+    const close = () => dialed.close();
+    signal.addEventListener("abort", close);
+    try {
+      dialed.hello = await dialed.#receiveHello();
+      if (dialed.hello.version !== PROTOCOL_VERSION) {
+        throw new Error(`its version is ${dialed.hello.version}, and this client supports ${PROTOCOL_VERSION}`);
+      }
+      return dialed;
+    } catch (cause) {
+      close();
+      throw cause;
+    } finally {
+      signal.removeEventListener("abort", close);
+    }
+  }
+
+  get isOpen(): boolean {
+    return this.#socket.readyState === WebSocket.OPEN;
+  }
+
+  send(text: string): void {
+    this.#socket.send(text);
+  }
+
+  /** Passes on every message, from the hello on. `onPart` reports progress within a large one. */
+  listen(onMessage: (data: string) => void, onPart: () => void, onClose: () => void): void {
+    this.#setMessageHandler(onMessage, onPart);
+    this.#socket.onerror = this.#socket.onclose = onClose;
+    this.#messages.splice(0).forEach(onMessage);
+    if (!this.isOpen) onClose();
+  }
+
+  close(code = NORMAL_CLOSURE): void {
+    const socket = this.#socket;
+    socket.close(code);
+    // In Node, a dead socket would keep the process alive for 30 s, while it waits for the peer's close frame.
+    if (socket.terminate) AbortSignal.timeout(CLOSE_TIMEOUT_MS).addEventListener("abort", () => socket.terminate?.());
+  }
+
+  #setMessageHandler(onMessage: (data: string) => void, onPart?: () => void): void {
+    this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      if (typeof data === "string") return onMessage(this.#parts.splice(0).join("") + data);
+      this.#parts.push(decodeUtf8(new Uint8Array(data)));
+      onPart?.();
+    };
+  }
+
+  #receiveHello(): Promise<HelloLine> {
+    return new Promise((resolve, reject) => {
+      this.#socket.onerror = this.#socket.onclose = () => reject(new Error("the socket has closed"));
+      this.#setMessageHandler((data) => {
+        this.#messages.push(data);
+        try {
+          for (const text of data.split("\n").filter((text) => text !== "")) {
+            const line = JSON.parse(text) as ConnectionLine;
+            if (line.type === "hello") resolve(line);
+          }
+        } catch (cause) {
+          reject(toError(cause));
+        }
+      });
+    });
+  }
+}
+
+export function getSyncUrl({ url }: Server): string {
+  return `${url.replace(/\/+$/, "")}/v1/sync`;
+}
