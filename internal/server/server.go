@@ -62,6 +62,8 @@ type Config struct {
 	CacheBytes        int   // 0 selects the cache's default
 	ClientMemoryBytes int   // 0 selects budget.DefaultLimitBytes
 	RunMemoryBytes    int   // see cache.Config
+	// HeartbeatInterval is as in gateway.Config.
+	HeartbeatInterval time.Duration
 	// PatchCheckInterval is as in scheduler.Config.
 	PatchCheckInterval uint64
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
@@ -137,20 +139,21 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}
 	s.member = membership.New(system, storage, name)
 	s.gateway = gateway.New(gateway.Config{
-		Host:           system,
-		Pool:           s.pool,
-		Scheduler:      s.scheduler,
-		Executor:       mutation.NewExecutor(transactor, s.catalog, s.pool),
-		Authenticator:  authenticator,
-		OriginPolicy:   originPolicy,
-		Memory:         budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
-		CheckReadiness: s.checkReadiness,
-		MeasureDelays:  s.measureDelays,
-		GetView:        s.member.GetView,
-		AdvertisedURL:  config.AdvertisedURL,
-		TLSConfig:      config.TLSConfig,
-		Registerer:     metrics,
-		Logger:         config.Logger,
+		Host:              system,
+		Pool:              s.pool,
+		Scheduler:         s.scheduler,
+		Executor:          mutation.NewExecutor(transactor, s.catalog, s.pool),
+		Authenticator:     authenticator,
+		OriginPolicy:      originPolicy,
+		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
+		CheckReadiness:    s.checkReadiness,
+		MeasureDelays:     s.measureDelays,
+		GetView:           s.member.GetView,
+		AdvertisedURL:     config.AdvertisedURL,
+		HeartbeatInterval: config.HeartbeatInterval,
+		TLSConfig:         config.TLSConfig,
+		Registerer:        metrics,
+		Logger:            config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{
 		Name: name, Storage: storage, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics,

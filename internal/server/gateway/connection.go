@@ -112,7 +112,7 @@ func (c *connection) open(stream net.Conn) error {
 	// Registering before the hello is written means that a client which has it is told of a drain once.
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
-		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: c.lease.scaleTimeout(g.timeouts.Heartbeat).Milliseconds(),
+		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.getHeartbeatInterval(&c.lease).Milliseconds(),
 		Homes:       c.takeHomeRules(),
 		DelayMillis: plan.Delay.Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
 	})

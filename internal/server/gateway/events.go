@@ -169,7 +169,7 @@ func parseResumeToken(token string, call protocol.Call) *protocol.Resume {
 // subscription gets an error status.
 func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Request) {
 	timeouts := &e.gateway.timeouts
-	interval := e.lease.scaleTimeout(timeouts.Heartbeat)
+	interval := e.gateway.getHeartbeatInterval(&e.lease)
 	heartbeat := time.NewTimer(interval)
 	defer heartbeat.Stop()
 	var expired, drained <-chan time.Time

@@ -32,7 +32,8 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, AdvertisedURL, and MeasureDelays together with GetView, may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, AdvertisedURL, HeartbeatInterval, and MeasureDelays
+// together with GetView, may be zero.
 type Config struct {
 	// Host is the clock of Scheduler.
 	Host          host.Host
@@ -48,9 +49,11 @@ type Config struct {
 	MeasureDelays func() Delays
 	GetView       func() *membership.View
 	AdvertisedURL string
-	TLSConfig     *tls.Config
-	Registerer    prometheus.Registerer
-	Logger        *slog.Logger
+	// HeartbeatInterval is the longest silence toward a client that has asked for no lease.
+	HeartbeatInterval time.Duration
+	TLSConfig         *tls.Config
+	Registerer        prometheus.Registerer
+	Logger            *slog.Logger
 }
 
 // timeouts are a struct so that tests can shorten them. A client's lease scales Heartbeat and Silence.
@@ -134,7 +137,7 @@ func New(config Config) *Gateway {
 	g.balancer.URL = config.AdvertisedURL
 	g.plan.Store(&membership.Plan{})
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
-	g.registry.connections = map[*connection]struct{}{}
+	g.registry.connections, g.registry.pingable = map[*connection]struct{}{}, map[*connection]struct{}{}
 	g.headerMemory, g.adminMemory = newUploadMemory(config.Memory.GetLimitBytes()), newUploadMemory(config.Memory.GetLimitBytes())
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),

@@ -37,6 +37,13 @@ func (l *lease) scaleTimeout(timeout time.Duration) time.Duration {
 	return timeout / time.Duration(protocol.DefaultMaxStaleness.Milliseconds()) * time.Duration(cmp.Or(l.maxStaleness, protocol.DefaultMaxStaleness).Milliseconds())
 }
 
+func (g *Gateway) getHeartbeatInterval(l *lease) time.Duration {
+	if l.isRequested() {
+		return l.scaleTimeout(g.timeouts.Heartbeat)
+	}
+	return cmp.Or(g.config.HeartbeatInterval, g.timeouts.Heartbeat)
+}
+
 // getDuration returns the time after completeTime from which a renewal would arrive too late.
 func (l *lease) getDuration() time.Duration { return max(l.maxStaleness-l.delay, l.maxStaleness/4) }
 

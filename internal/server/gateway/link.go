@@ -14,10 +14,7 @@ import (
 // minPingedCount is the number of connections below which their delay says more about the clients than about the server.
 const minPingedCount = 16
 
-func (g *Gateway) pingClient(now time.Duration, clientCount int) sentPing {
-	if clientCount < minPingedCount {
-		return sentPing{time: now}
-	}
+func (g *Gateway) pingClient(now time.Duration) sentPing {
 	for _, c := range g.registry.pickConnections(forPing, 1, now) {
 		c.mutex.Lock()
 		c.queueControlFrame(ws.NewPingFrame(nil))

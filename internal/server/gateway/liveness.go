@@ -9,6 +9,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/membership"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 type registry struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	// pingable excludes the clients whose lease outlasts every delay that a server measures. A ping would only wake their radio.
+	pingable    map[*connection]struct{}
 	unscheduled []*connection // added since the last takeUnscheduled
 }
 
@@ -31,6 +34,9 @@ func (r *registry) addConnection(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.connections[c] = struct{}{}
+	if c.lease.maxStaleness <= membership.MaxDelay {
+		r.pingable[c] = struct{}{}
+	}
 	r.unscheduled = append(r.unscheduled, c)
 }
 
@@ -39,6 +45,7 @@ func (r *registry) removeConnection(c *connection) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.connections, c)
+	delete(r.pingable, c)
 	return c.pickTimes[forMove]
 }
 
@@ -58,7 +65,14 @@ func (r *registry) countConnections() int {
 func (r *registry) pickConnections(purpose pickPurpose, count int, now time.Duration) (picked []*connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for c := range r.connections {
+	candidates := r.connections
+	if purpose == forPing {
+		candidates = r.pingable
+	}
+	if purpose == forPing && len(candidates) < minPingedCount {
+		return nil
+	}
+	for c := range candidates {
 		if len(picked) >= count {
 			break
 		}
@@ -139,7 +153,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	readSilence := now - time.Duration(c.lastReadTime.Load())
 	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
 	c.mutex.Lock()
-	interval, maxSilence := c.lease.scaleTimeout(timeouts.Heartbeat), max(timeouts.Silence, c.lease.scaleTimeout(timeouts.Silence))
+	interval, maxSilence := c.gateway.getHeartbeatInterval(&c.lease), max(timeouts.Silence, c.lease.scaleTimeout(timeouts.Silence))
 	if min(readSilence, now-c.lastAcceptTime) >= maxSilence { // a ping waits behind the backlog
 		c.queueClose("silent", ws.StatusPolicyViolation)
 	}

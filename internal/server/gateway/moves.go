@@ -39,7 +39,7 @@ func (g *Gateway) monitorDelays() {
 			Delay:     max(delays.Feed+delays.Pool, pings.measureDelay(now, g.config.Memory.CountCallers())),
 			LoadDelay: delays.Load, ConnectionCount: g.CountConnections(),
 		}
-		pings.add(g.pingClient(now, socketCount))
+		pings.add(g.pingClient(now))
 		plan := g.balancer.Plan(now, sample, view)
 		g.plan.Store(&plan)
 		g.metrics.delay.Set(plan.Delay.Seconds())

@@ -55,7 +55,7 @@ func TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate(t *testing.T) {
 	now := s.getTime()
 	for range 2 * minPingedCount {
 		now += membership.SampleInterval
-		pings.add(s.pingClient(now, 2*minPingedCount))
+		pings.add(s.pingClient(now))
 	}
 	other := s.dial() // a single other caller, which has not been pinged
 	other.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(t, "other", time.Hour)))
@@ -131,4 +131,19 @@ func TestLateServerWithoutWebSocketsEndsItsEventStreams(t *testing.T) {
 	events, err := io.ReadAll(stream)
 	require.NoError(t, err)
 	require.True(t, strings.HasSuffix(string(events), "\n\nretry: 250\n\n"), "%s", events)
+}
+
+func TestClientsWithLongLeasesGetNoPingsOfTheLink(t *testing.T) {
+	s := startServer(t, newStore())
+	for range 2 * minPingedCount {
+		newClient(t, client.Options{URLs: []string{s.url}, MaxStaleness: time.Minute})
+	}
+	waitUntil(t, func() bool { return s.registry.countConnections() == 2*minPingedCount })
+	require.Nil(t, s.pingClient(s.getTime()).connection)
+}
+
+func TestHeartbeatIntervalAppliesOnlyWithoutALease(t *testing.T) {
+	g := &Gateway{config: Config{HeartbeatInterval: 5 * time.Minute}, timeouts: defaultTimeouts}
+	require.Equal(t, 5*time.Minute, g.getHeartbeatInterval(&lease{}))
+	require.Equal(t, 800*time.Millisecond, g.getHeartbeatInterval(&lease{maxStaleness: 2 * time.Second}))
 }

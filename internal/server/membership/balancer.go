@@ -72,7 +72,11 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	delay := min(sample.Delay, MaxDelay)
 	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
 	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
-	targets := slices.DeleteFunc(view.ListAvailable(LateDelay), func(lease Lease) bool { return lease.IsImpaired })
+	targets := view.ListAvailable(LateDelay)
+	if 2*len(targets) < len(view.Leases) { // most have been late too, as in an outage of storage, so the cause was not this server
+		b.impairedUntil = 0
+	}
+	targets = slices.DeleteFunc(targets, func(lease Lease) bool { return lease.IsImpaired })
 	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, targets)
 	plan.IsAvoided = now < b.impairedUntil || count > fullFactor*mean
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
@@ -82,6 +86,9 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	} else {
 		plan.MaxTargetDelay = delay / 2
 		targets = view.ListAvailable(plan.MaxTargetDelay)
+		if len(targets) == 0 && now-view.ReadTime > leaseDuration { // the others may have recovered since
+			targets = view.Leases
+		}
 		// All clients are asked at twice LateDelay, which leaves them half of the 2 s of a push to resume.
 		share := min(1, math.Pow(float64(delay-LateDelay)/float64(LateDelay), 2)*float64(elapsed)/float64(SampleInterval))
 		moveCount = max(1, share*float64(sample.ConnectionCount))

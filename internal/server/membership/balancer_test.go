@@ -12,6 +12,9 @@ func runBalancer(b *Balancer, duration time.Duration, view *View, canLeave bool,
 	remainingCount = getSample(0).ConnectionCount
 	for elapsed := SampleInterval; elapsed <= duration; elapsed += SampleInterval {
 		sample := getSample(elapsed)
+		if view.ReadTime != 0 { // the server keeps reading the same leases
+			view.ReadTime = elapsed
+		}
 		sample.ConnectionCount = remainingCount
 		moveCount := min(b.Plan(elapsed, sample, view).MoveCount, remainingCount)
 		askedCount += moveCount
@@ -56,6 +59,7 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 		"unavailable peer": {late, View{Leases: []Lease{{IsUnavailable: true}}}},
 		"expired lease":    {late, View{Leases: []Lease{{}}, Timestamp: 4e6}},
 	} {
+		test.view.ReadTime = 1
 		askedCount, _ := runBalancer(new(Balancer), time.Minute, &test.view, true, func(time.Duration) Sample { return test.sample })
 		require.Zero(t, askedCount, name)
 	}
@@ -99,4 +103,25 @@ func TestLeaseIsRenewedOftenOnlyWhileClientsCouldMove(t *testing.T) {
 	require.False(t, (&View{}).needsRenewal(Lease{}, Lease{ConnectionCount: 1}))
 	require.True(t, (&View{Leases: []Lease{{ConnectionCount: 1}}}).needsRenewal(Lease{}, Lease{}))
 	require.True(t, (&View{Timestamp: 30e6}).needsRenewal(Lease{}, Lease{}))
+}
+
+func TestServerThatRecoversLastFromAnOutageIsNotAvoided(t *testing.T) {
+	for name, test := range map[string]struct {
+		view      View
+		isAvoided bool
+	}{
+		"the leases expired":       {View{Leases: []Lease{{}, {}}, Timestamp: 5e6}, false},
+		"the others were late too": {View{Leases: []Lease{{DelayMillis: 1500}, {DelayMillis: 1400}, {}}}, false},
+		"one other has failed":     {View{Leases: []Lease{{Timestamp: 5e6}, {}}, Timestamp: 5e6}, true},
+	} {
+		var b Balancer
+		runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, stopFeed)
+		require.Equal(t, test.isAvoided, b.Plan(2*time.Second, Sample{}, &test.view).IsAvoided, name)
+		require.Equal(t, test.isAvoided, b.Plan(3*time.Second, Sample{}, &View{Leases: []Lease{{}}}).IsAvoided, name)
+	}
+}
+
+func TestServerThatIsCutOffWhileTheOthersAreLateStillMovesItsClients(t *testing.T) {
+	_, remainingCount := runBalancer(new(Balancer), 2*leaseDuration, &View{Leases: []Lease{{}}, Timestamp: 5e6}, true, stopFeed)
+	require.Zero(t, remainingCount)
 }

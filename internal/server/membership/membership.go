@@ -78,12 +78,19 @@ func (m *Member) Run(ctx context.Context, describeServer func() Lease) {
 	ticker := time.NewTicker(renewalInterval)
 	defer ticker.Stop()
 	var written Lease
+	var unwrittenDelayMillis int64 // of the renewals that have failed
 	for ctx.Err() == nil {
 		expiredNames := m.readView(ctx)
 		own := describeServer()
 		own.Name, own.Timestamp = m.table.Name, m.table.Store.GetNewestStamp().Timestamp
-		if m.GetView().needsRenewal(written, own) && m.table.Write(&own, expiredNames...) == nil {
-			written = own
+		own.DelayMillis = max(own.DelayMillis, unwrittenDelayMillis)
+		switch {
+		case !m.GetView().needsRenewal(written, own):
+			unwrittenDelayMillis = 0
+		case m.table.Write(&own, expiredNames...) == nil:
+			written, unwrittenDelayMillis = own, 0
+		default:
+			unwrittenDelayMillis = own.DelayMillis
 		}
 		select {
 		case <-ticker.C:

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
@@ -39,8 +40,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
-	flags.Duration("heartbeat-interval", 0, "")
-	_ = flags.MarkDeprecated("heartbeat-interval", "it has no effect; heartbeats follow each client's maxStalenessMs") // the flag exists
+	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", protocol.GetHeartbeatInterval(protocol.DefaultMaxStaleness),
+		"longest silence toward a client that sends no maxStalenessMs, such as a plain event stream")
 	flags.Uint64Var(&config.PatchCheckInterval, "patch-check-interval", scheduler.DefaultPatchCheckInterval,
 		"compare one in this many patched results of each function with a full run; 1 compares all")
 	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
@@ -51,6 +52,9 @@ func (f *serverFlags) register(command *cobra.Command) {
 func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
 	config = f.config
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
+	if minInterval := protocol.GetHeartbeatInterval(protocol.MinMaxStaleness); config.HeartbeatInterval < minInterval {
+		return config, fmt.Errorf("--heartbeat-interval must be at least %v, got %v", minInterval, config.HeartbeatInterval)
+	}
 	if err := f.memory.resolveForServer(); err != nil {
 		return config, err
 	}
