@@ -43,6 +43,8 @@ type ChaosOptions struct {
 	FaultDuration  time.Duration
 	OverloadFactor float64
 	Slow           SlowOptions
+	// HAProxyAlgorithm, unless it is empty, puts HAProxy between the clients and the servers. See testbed.Cluster.StartHAProxy.
+	HAProxyAlgorithm string
 	// AllowsLateUpdates is for a run with Options.URLs in which a majority is lost on purpose.
 	AllowsLateUpdates bool
 }
@@ -69,7 +71,7 @@ type FaultReport struct {
 	StartSecond float64 `json:"startSecond"`
 	// RecoverySeconds runs from the end of the fault to full replication.
 	RecoverySeconds float64 `json:"recoverySeconds"`
-	// PushDelay runs from a commit's acknowledgment to its delivery, or to the client leaving its server.
+	// PushDelay runs from a commit's acknowledgment to its delivery, any reconnect included.
 	PushDelay Latency `json:"pushDelay"`
 	// LaterMaxPushDelay is the worst beside a slow node, apart from one late period.
 	LaterMaxPushDelay Milliseconds `json:"laterMaxPushDelayMs,omitempty"`
@@ -123,13 +125,17 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	if len(options.Faults) == 0 || options.FaultDuration <= 0 || !(options.OverloadFactor > 0) || len(options.URLs) > 0 && options.Duration <= 0 {
 		return nil, errors.New("--faults must not be empty, --hold and --overload-factor must be positive, and --urls needs --duration")
 	}
+	if options.HAProxyAlgorithm != "" && len(options.URLs) > 0 {
+		return nil, errors.New("--haproxy cannot be combined with --urls; start your own proxy")
+	}
 	if err := options.Slow.validate(); err != nil {
 		return nil, err
 	}
 	setDefault(&options.ServerCount, max(chaosServerCount, 1+divideUp(options.getDistrictCount()*workload.UserCount, socketsPerServer)))
 	probed := variant{
 		traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork(), inspectsRegions: true,
-		regionLayout: testbed.SplitLayout, // so that some queries read no region that a fault impairs
+		regionLayout:     testbed.SplitLayout, // so that some queries read no region that a fault impairs
+		haproxyAlgorithm: options.HAProxyAlgorithm,
 	}
 	if slices.ContainsFunc(findFaults(options.Faults), func(f fault) bool { return f.failsZone }) {
 		probed.zoneCount = chaosZoneCount

@@ -28,6 +28,7 @@ type run struct {
 	variant  variant
 	fleet    workload.Fleet
 	cluster  *testbed.Cluster // nil with Options.URLs
+	proxyURL string           // empty without variant.haproxyAlgorithm
 	regions  *testbed.Regions // nil with Options.URLs and no StorageAddresses
 	monitor  *monitor.Monitor
 	pool     *generator.Pool
@@ -38,6 +39,7 @@ type run struct {
 
 // variant is what a scenario adds to the plain workload.
 type variant struct {
+	haproxyAlgorithm          string // see ChaosOptions
 	traffic                   workload.TrafficOptions
 	herdSize, herdSocketCount int
 	hasOwnAddresses           bool   // each node gets its own loopback address
@@ -123,6 +125,11 @@ func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 		r.URLs, r.StorageAddresses, r.Credentials = r.cluster.ListServerURLs(), r.cluster.ListStorageAddresses(), r.cluster.Credentials
 		listEndpoints = r.cluster.ListEndpoints
 	}
+	if r.variant.haproxyAlgorithm != "" {
+		if r.proxyURL, err = r.cluster.StartHAProxy(ctx, r.variant.haproxyAlgorithm, r.SocketCount); err != nil {
+			return err
+		}
+	}
 	r.monitor = monitor.Start(ctx, listEndpoints, r.Credentials.AdminToken)
 	return nil
 }
@@ -162,6 +169,9 @@ func (r *run) startPool(ctx context.Context) error {
 }
 
 func (r *run) listClientURLs() []string {
+	if r.proxyURL != "" {
+		return []string{r.proxyURL}
+	}
 	if r.variant.reservesLastServer {
 		return r.URLs[:len(r.URLs)-1]
 	}
