@@ -45,6 +45,11 @@ type segment struct {
 	number, marker uint64
 }
 
+func parseSegmentName(name string) (s segment, isSegment bool) {
+	_, err := fmt.Sscanf(name, "%d-%x"+segmentSuffix, &s.number, &s.marker)
+	return s, err == nil
+}
+
 type fileLog struct {
 	fileSystem vfs.FS
 	directory  string
@@ -69,8 +74,7 @@ func openFileLog(fileSystem vfs.FS, parent string) (*fileLog, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		var s segment
-		if _, err := fmt.Sscanf(name, "%d-%x"+segmentSuffix, &s.number, &s.marker); err == nil {
+		if s, isSegment := parseSegmentName(name); isSegment {
 			l.segments = append(l.segments, s)
 		}
 	}

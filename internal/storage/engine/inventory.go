@@ -29,14 +29,11 @@ const (
 	// inventoryName holds a storedInventory. It is replaced before the sync of a listed file returns.
 	inventoryName = "INVENTORY"
 	// tailName holds a storedTail, which follows the open segment of the write-ahead log in place of the inventory. It is
-	// overwritten and synced before the sync of the segment returns. The two syncs cannot overlap: a record that became
-	// durable first would make a torn frame look like damage.
+	// overwritten after each sync of the segment, since a record that became durable first would make a torn frame look like
+	// damage. It is one sector. open_segment.go says when it is synced.
 	tailName = "INVENTORY-TAIL"
 	// copyMarkerName exists while Engine.IsCopy is true. It is empty, or holds a CopyState.
 	copyMarkerName = "UNVERIFIED-COPY"
-
-	// tailBytes is one sector, which a power loss does not tear.
-	tailBytes = 512
 )
 
 // listedNamePattern omits tables: Pebble's MANIFEST has their sizes, and each of their blocks has a checksum.
@@ -65,6 +62,7 @@ type storedInventory struct {
 type storedTail struct {
 	Name string `json:"name"`
 	filePrefix
+	FillEnd int64 `json:"fillEnd,omitempty"` // see openSegment
 }
 
 // encodeRecord returns a line of JSON, and a line with its checksum.
@@ -78,7 +76,9 @@ func appendChecksum(line []byte) []byte {
 }
 
 func encodeTail(tail storedTail) []byte {
-	return fmt.Appendf(nil, "%-*s", tailBytes, encodeRecord(tail))
+	sector := bytes.Repeat([]byte{' '}, sectorBytes)
+	copy(sector, encodeRecord(tail))
+	return sector
 }
 
 // inventory is safe for concurrent use once start has returned.
@@ -125,11 +125,15 @@ func (v *inventory) verify() error {
 	if isListedFileRemoved && findOptionsNumber(slices.Values(names)) > listedNumber {
 		return v.verifyWithoutInventory(names) // a release without inventories has opened the store since
 	}
-	if listed, isListed := stored.Files[tail.Name]; isListed && tail.ByteCount > listed.ByteCount {
+	listed, isTailListed := stored.Files[tail.Name]
+	if isTailListed && tail.ByteCount > listed.ByteCount {
 		stored.Files[tail.Name] = tail.filePrefix
 	}
 	for _, name := range slices.Sorted(maps.Keys(stored.Files)) {
 		err = errors.Join(err, v.verifyFile(name, stored.Files[name]))
+	}
+	if err == nil && isTailListed {
+		err = v.verifySegmentEnd(tail)
 	}
 	if err != nil {
 		return fmt.Errorf("the files differ from %s: %w", v.getPath(inventoryName), err)
@@ -264,8 +268,8 @@ func (v *inventory) removeEntry(name string) error {
 	return v.save()
 }
 
-func (v *inventory) setTail(name string, prefix filePrefix) error {
-	if _, err := v.tail.WriteAt(encodeTail(storedTail{name, prefix}), 0); err != nil {
+func (v *inventory) setTail(tail storedTail, needsSync bool) error {
+	if _, err := v.tail.WriteAt(encodeTail(tail), 0); err != nil || !needsSync {
 		return err
 	}
 	return v.tail.SyncData()

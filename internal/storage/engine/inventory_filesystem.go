@@ -38,11 +38,13 @@ func (s inventoryFileSystem) wrapFile(path string, file vfs.File, err error) (vf
 	if err != nil || !isListed {
 		return file, err
 	}
-	isSegment := filepath.Dir(name) == logDirectoryName
-	if isSegment {
-		s.exitOnError(s.inventory.setEntry(name, filePrefix{}))
+	wrapped := inventoryFile{File: file, fileSystem: s, name: name}
+	created, isSegment := parseSegmentName(filepath.Base(name))
+	if !isSegment {
+		return &wrapped, nil
 	}
-	return &inventoryFile{File: file, fileSystem: s, name: name, isSegment: isSegment}, nil
+	s.exitOnError(s.inventory.setEntry(name, filePrefix{}))
+	return &openSegment{inventoryFile: wrapped, fillSector: newFillSector(created.marker)}, nil
 }
 
 func (s inventoryFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -80,7 +82,6 @@ type inventoryFile struct {
 	vfs.File
 	fileSystem      inventoryFileSystem
 	name            string
-	isSegment       bool
 	written, synced filePrefix
 }
 
@@ -96,11 +97,8 @@ func (f *inventoryFile) recordSync(err error) error {
 	if err != nil {
 		return err
 	}
-	if f.synced = f.written; f.isSegment {
-		f.fileSystem.exitOnError(f.fileSystem.inventory.setTail(f.name, f.synced))
-	} else {
-		f.fileSystem.exitOnError(f.fileSystem.inventory.setEntry(f.name, f.synced))
-	}
+	f.synced = f.written
+	f.fileSystem.exitOnError(f.fileSystem.inventory.setEntry(f.name, f.synced))
 	return nil
 }
 
