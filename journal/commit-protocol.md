@@ -12,7 +12,7 @@ answers until they covered every key.
 1. **Participants are spans** (the starting design). Recovery needs span arithmetic, a directory to
    find the current owner of each key, and split code that divides a prepare. Each is a place where
    other systems have shipped bugs. Not built.
-2. **Participants are region ids, and a split waits** (chosen). Regions never merge and the left part
+2. **Participants are region ids, and a split waits** (chosen). Regions did not [merge](merges.md) then, and the left part
    keeps the id, so everything recorded about a transaction stays with one id forever, provided that no
    prepare has keys in the part that leaves. The split therefore acts as a lock on that part: it makes
    new transactions wait, lets the current ones finish, and gives up after 100 ms, so that a transaction

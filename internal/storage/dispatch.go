@@ -104,7 +104,7 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 	case *wire.Message_RemovalNotice:
 		n.regions.ReceiveRemovalNotice(body.RemovalNotice)
 	case *wire.Message_WatermarksRequest:
-		n.outbox.sendUnmonitored(to.Address, newWatermarksMessage(n.regions.ListReplicas()))
+		n.outbox.sendUnmonitored(to.Address, newWatermarksMessage(n.regions, body.WatermarksRequest))
 	case *wire.Message_Watermarks:
 		n.watermarks.observe(body.Watermarks)
 	default:
@@ -142,6 +142,11 @@ func getRegionID(message *wire.Message) uint64 {
 		return body.Split.GetRegionId()
 	case *wire.Message_Operation:
 		return body.Operation.GetRegionId()
+	case *wire.Message_MergeStep:
+		if body.MergeStep.GetKind() == wire.MergeStep_THAW {
+			return body.MergeStep.GetAttempt().GetSourceId()
+		}
+		return body.MergeStep.GetAttempt().GetTargetId()
 	case *wire.Message_SystemRequest:
 		return wire.SystemRegionID
 	}

@@ -39,6 +39,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			ElectionCount:     newCounter("leaderships_total", "Terms of leadership started."),
 			ConfirmationCount: newCounter("confirmations_total", "Times that a leader had to ask a quorum before it could serve a read."),
 			SnapshotBytes:     newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent."),
+			MergeCount:        newCounter("merges_total", "Regions absorbed by their left neighbors, counted by the neighbor's leader."),
+			AbortedMergeCount: newCounter("aborted_merges_total", "Merges that had frozen a region and were aborted, counted by that region's leader."),
 			SweptVersionCount: newCounter("swept_versions_total", "Old versions deleted."),
 		},
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{

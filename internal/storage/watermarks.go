@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,22 @@ type watermarkSet struct {
 	mutex             sync.Mutex
 	byRegionID        map[uint64]kv.Timestamp
 	partialByRegionID map[uint64]*wire.PartialWatermark
+	// The regions that were looked up, and those that were reported, since the last request.
+	neededIDs, reportedIDs map[uint64]bool
+}
+
+// takeMissingIDs appends the regions that were looked up but not reported, and starts the next period.
+func (t *watermarkSet) takeMissingIDs(regionIDs []uint64) []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for regionID := range t.neededIDs {
+		if !t.reportedIDs[regionID] {
+			regionIDs = append(regionIDs, regionID)
+		}
+	}
+	clear(t.neededIDs)
+	clear(t.reportedIDs)
+	return regionIDs
 }
 
 func (t *watermarkTable) get(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
@@ -45,25 +62,32 @@ func (t *watermarkTable) observe(watermarks *wire.Watermarks) {
 func (t *watermarkSet) get(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.initialize()
+	t.neededIDs[regionID] = true
 	if partial := t.partialByRegionID[regionID]; partial != nil && minSnapshot >= partial.MinSnapshotTimestamp {
 		return max(t.byRegionID[regionID], partial.Timestamp)
 	}
 	return t.byRegionID[regionID]
 }
 
+func (t *watermarkSet) initialize() {
+	if t.byRegionID == nil {
+		t.byRegionID, t.partialByRegionID = map[uint64]kv.Timestamp{}, map[uint64]*wire.PartialWatermark{}
+		t.neededIDs, t.reportedIDs = map[uint64]bool{}, map[uint64]bool{}
+	}
+}
+
 func (t *watermarkSet) observe(watermarks *wire.Watermarks) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.byRegionID == nil {
-		t.byRegionID, t.partialByRegionID = map[uint64]kv.Timestamp{}, map[uint64]*wire.PartialWatermark{}
-	}
+	t.initialize()
 	for _, partial := range watermarks.GetPartialWatermarks() {
 		if partial.GetTimestamp() > t.partialByRegionID[partial.GetRegionId()].GetTimestamp() {
 			t.partialByRegionID[partial.RegionId] = partial
 		}
 	}
 	for index, regionID := range watermarks.GetRegionIds()[:min(len(watermarks.GetRegionIds()), len(watermarks.GetTimestamps()))] {
-		t.byRegionID[regionID] = max(t.byRegionID[regionID], watermarks.Timestamps[index])
+		t.byRegionID[regionID], t.reportedIDs[regionID] = max(t.byRegionID[regionID], watermarks.Timestamps[index]), true
 	}
 }
 
@@ -75,19 +99,30 @@ func (t *watermarkTable) tick(e *actor.Environment, send func(address string, me
 	case t.askTime != 0 && now >= t.askTime:
 		t.askTime = 0
 		t.isNeeded.Store(false)
+		missingIDs := t.settled.takeMissingIDs(t.resolved.takeMissingIDs(nil))
+		slices.Sort(missingIDs)
+		request := &wire.WatermarksRequest{MissingRegionIds: slices.Compact(missingIDs)}
 		for _, store := range e.GetClusterInfo().Stores {
 			if store.State != wire.StoreRecord_REPLACED {
-				send(store.Address, &wire.Message{Body: &wire.Message_WatermarksRequest{WatermarksRequest: &wire.WatermarksRequest{}}})
+				send(store.Address, &wire.Message{Body: &wire.Message_WatermarksRequest{WatermarksRequest: request}})
 			}
 		}
 	}
 }
 
-func newWatermarksMessage(replicas []*system.ReplicaStatus) *wire.Message {
+func newWatermarksMessage(regions *actor.Table, request *wire.WatermarksRequest) *wire.Message {
 	watermarks := &wire.Watermarks{Settled: &wire.Watermarks{}}
-	for _, replica := range replicas {
-		appendWatermark(watermarks, replica.RegionID, replica.Watermark)
-		appendWatermark(watermarks.Settled, replica.RegionID, replica.SettledWatermark)
+	addRegion := func(regionID uint64, replica *system.ReplicaStatus) {
+		appendWatermark(watermarks, regionID, replica.Watermark)
+		appendWatermark(watermarks.Settled, regionID, replica.SettledWatermark)
+	}
+	for _, replica := range regions.ListReplicas() {
+		addRegion(replica.RegionID, replica)
+	}
+	for _, regionID := range request.GetMissingRegionIds() {
+		if absorber := regions.FindAbsorber(regionID); absorber != nil {
+			addRegion(regionID, absorber)
+		}
 	}
 	return &wire.Message{Body: &wire.Message_Watermarks{Watermarks: watermarks}}
 }

@@ -28,6 +28,8 @@ const (
 	RequestHomes
 	// Expiry adds transactions that commit only below a timestamp, values that expire, and queries that read the clock.
 	Expiry
+	// Merges lets a region absorb its right neighbor.
+	Merges
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 )
@@ -181,8 +182,17 @@ func (a *admin) convergeStatus(
 	}
 }
 
-// SplitRegions makes each of keys the start of a region.
+// SplitRegions makes each of keys the start of a region, which only MergeRegion merges into its left neighbor.
 func (a *admin) SplitRegions(keys [][]byte, timeout time.Duration) error {
+	return a.splitRegions(keys, true, timeout)
+}
+
+// PresplitRegions is SplitRegions for regions that placement may merge again.
+func (a *admin) PresplitRegions(keys [][]byte, timeout time.Duration) error {
+	return a.splitRegions(keys, false, timeout)
+}
+
+func (a *admin) splitRegions(keys [][]byte, isManual bool, timeout time.Duration) error {
 	for _, key := range keys {
 		if !kv.KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
 			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, kv.KeySpace, kv.MaxKeyBytes)
@@ -195,7 +205,8 @@ func (a *admin) SplitRegions(keys [][]byte, timeout time.Duration) error {
 		for _, report := range status.Regions {
 			region := report.Region
 			first, isStart := slices.BinarySearchFunc(keys, region.Start, bytes.Compare)
-			if isStart {
+			needsManualStart := isManual && !report.HasManualStart && status.Info.GetClusterVersion() >= clusterversion.Merges
+			if isStart && !needsManualStart {
 				first++
 				if report.LeaderStoreId != 0 {
 					remainingCount--
@@ -203,7 +214,7 @@ func (a *admin) SplitRegions(keys [][]byte, timeout time.Duration) error {
 			}
 			count := sort.Search(len(keys)-first, func(index int) bool { return bytes.Compare(keys[first+index], region.End) >= 0 })
 			if count > 0 {
-				split := &wire.Split{RegionId: region.Id, Keys: keys[first:][:min(count, maxKeysPerSplit)]}
+				split := &wire.Split{RegionId: region.Id, Keys: keys[first:][:min(count, maxKeysPerSplit)], IsManual: isManual}
 				commands = append(commands, regionCommand{report, &wire.Message{Body: &wire.Message_Split{Split: split}}})
 			}
 		}
@@ -211,6 +222,42 @@ func (a *admin) SplitRegions(keys [][]byte, timeout time.Duration) error {
 			return "", nil, nil
 		}
 		return fmt.Sprintf("%d of %d keys do not start a region yet", remainingCount, len(keys)), commands, nil
+	})
+}
+
+// MergeRegion makes the left neighbor of a region absorb it, after moving the region to the neighbor's stores.
+func (a *admin) MergeRegion(regionID uint64, timeout time.Duration) error {
+	isKnown := false
+	return a.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
+		index := slices.IndexFunc(status.Regions, func(report *wire.RegionReport) bool { return report.Region.Id == regionID })
+		switch version := status.Info.GetClusterVersion(); {
+		case version < clusterversion.Merges:
+			return "", nil, fmt.Errorf("%w: a merge needs cluster version %d, and the cluster has version %d; finish the upgrade first", kv.ErrInvalid, clusterversion.Merges, version)
+		case !HasAllRegions(status):
+			return "some regions have not been reported", nil, nil
+		case index < 0 && isKnown:
+			return "", nil, nil
+		case index < 0:
+			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)
+		case index <= 1:
+			return "", nil, fmt.Errorf("%w: no keys precede region %d, so it has no left neighbor to merge into", kv.ErrInvalid, regionID)
+		}
+		isKnown = true
+		target, source := status.Regions[index-1], status.Regions[index]
+		operation := &wire.Operation{RegionId: regionID, Generation: source.Region.Generation, IsManual: true}
+		for _, replica := range target.Region.Replicas {
+			operation.VoterStoreIds = append(operation.VoterStoreIds, replica.StoreId)
+		}
+		isColocated := source.Region.HasMembership(operation.VoterStoreIds)
+		isLagging := len(target.LaggingStoreIds) > 0 || isColocated && len(source.LaggingStoreIds) > 0
+		switch {
+		case target.IsChanging || source.IsChanging || isLagging || !target.Region.HasMembership(operation.VoterStoreIds):
+			return fmt.Sprintf("region %d or region %d is changing, or has a replica that is down or behind", target.Region.Id, regionID), nil, nil
+		case isColocated:
+			operation.VoterStoreIds, operation.MergeTarget = nil, target.Region
+		}
+		message := &wire.Message{Body: &wire.Message_Operation{Operation: operation}}
+		return fmt.Sprintf("region %d has not merged into region %d yet", regionID, target.Region.Id), []regionCommand{{source, message}}, nil
 	})
 }
 

@@ -110,6 +110,8 @@ func DescribeFrontierHold(hold *wire.FrontierHold) string {
 			hold.TransactionId.GetSnapshotTimestamp(), hold.TransactionId.GetNonce(), hold.RegionId)
 	case wire.FrontierHold_SPLIT:
 		return fmt.Sprintf("region %d, which is splitting", hold.RegionId)
+	case wire.FrontierHold_MERGE:
+		return fmt.Sprintf("region %d, which is merging", hold.RegionId)
 	default:
 		return fmt.Sprintf("region %d, whose leader has no quorum", hold.RegionId)
 	}

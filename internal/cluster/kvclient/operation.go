@@ -194,7 +194,7 @@ func (r *request) isProbablyLost() bool {
 		return false
 	}
 	current := r.operation.router.table.findRoute(r.route.Region.Start)
-	return current.Term != r.route.Term
+	return current.Term != r.route.Term || current.Region.Id != r.route.Region.Id
 }
 
 func (r *request) receiveAnswer(answer *wire.Message) {

@@ -159,3 +159,20 @@ func TestPartsLeaveAsTheLeaderLocksEarlierOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentsOfMergedRegionsAreJoinedUnlessAFrontierWouldFall(t *testing.T) {
+	table, leader := newRouteTable(), &node{isReachable: true}
+	addRoute := func(generation uint64, start, end []byte) {
+		table.addRoute(&route{Route: &wire.Route{Region: &wire.Region{Start: start, End: end, Generation: generation}}, node: leader})
+		table.summarize()
+	}
+	addRoute(1, kv.KeySpace.Start, []byte("m"))
+	table.updateHolds(5)
+	leader.isReachable = false
+	addRoute(2, kv.KeySpace.Start, kv.KeySpace.End)
+	table.updateHolds(9)
+	require.Equal(t, []kv.Timestamp{9, 5}, []kv.Timestamp{table.segments[0].heldAt, table.segments[1].heldAt})
+	leader.isReachable = true
+	table.updateHolds(12)
+	require.Len(t, table.segments, 1)
+}

@@ -10,9 +10,10 @@ import (
 
 // callEachRegion sends the message that newMessage returns to the leader of each region of span in turn. It repeats that until
 // receive, which gets every answer but a failure, reports the region as done. timeout bounds the wait for each answer.
-func (a *admin) callEachRegion(span kv.Span, timeout time.Duration, newMessage func(*wire.Region) *wire.Message, receive func(*wire.Message) (isDone bool)) error {
+// newMessage also gets the rest of span, which starts inside the region if that has merged.
+func (a *admin) callEachRegion(span kv.Span, timeout time.Duration, newMessage func(*wire.Region, kv.Span) *wire.Message, receive func(*wire.Message) (isDone bool)) error {
 	for key := span.Start; span.Contains(key); {
-		region, answer, err := a.callRegion(key, timeout, newMessage)
+		region, answer, err := a.callRegion(key, timeout, func(region *wire.Region) *wire.Message { return newMessage(region, kv.Span{Start: key, End: span.End}) })
 		if err != nil {
 			return err
 		}
@@ -64,18 +65,18 @@ type RequestRecords struct {
 
 // ExpireRequests raises the floors of every region. timeout bounds the wait for each one.
 func (a *admin) ExpireRequests(floors RequestFloors, timeout time.Duration) error {
-	return a.callEachRegion(kv.KeySpace, timeout, func(region *wire.Region) *wire.Message {
+	return a.callEachRegion(kv.KeySpace, timeout, func(region *wire.Region, _ kv.Span) *wire.Message {
 		request := &wire.ExpireRequests{RegionId: region.Id, End: region.End, TimeMillis: floors.ExpiredMillis, UnrecordedMillis: floors.UnrecordedMillis}
 		return &wire.Message{Body: &wire.Message_ExpireRequests{ExpireRequests: request}}
 	}, func(*wire.Message) bool { return true })
 }
 
-// ReadRequests returns the records in the regions of span that have a time of at least minTimeMillis, and committed at or below
+// ReadRequests returns the records of span that have a time of at least minTimeMillis, and committed at or below
 // timestamp. timeout bounds the wait for each page.
 func (a *admin) ReadRequests(span kv.Span, timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (result RequestRecords, err error) {
-	var cursor []byte // an engine key, so it holds across splits
-	err = a.callEachRegion(span, timeout, func(region *wire.Region) *wire.Message {
-		request := &wire.ReadRequests{RegionId: region.Id, End: region.End, Timestamp: timestamp, MinTimeMillis: minTimeMillis, Cursor: cursor}
+	var cursor []byte // an engine key, so it holds across splits and merges
+	err = a.callEachRegion(span, timeout, func(region *wire.Region, rest kv.Span) *wire.Message {
+		request := &wire.ReadRequests{RegionId: region.Id, End: region.End, Timestamp: timestamp, MinTimeMillis: minTimeMillis, Cursor: cursor, MinKey: rest.Start, LimitKey: rest.End}
 		return &wire.Message{Body: &wire.Message_ReadRequests{ReadRequests: request}}
 	}, func(answer *wire.Message) bool {
 		page := answer.GetRequests()

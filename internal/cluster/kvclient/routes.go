@@ -146,6 +146,12 @@ func (t *routeTable) summarize() {
 		}
 		t.isComplete = t.isComplete && current.isUsable()
 	}
+	t.joinSegments()
+}
+
+// joinSegments follows merges of regions. Segments with different holds stay apart, since no frontier may fall.
+func (t *routeTable) joinSegments() {
+	t.segments = slices.CompactFunc(t.segments, func(a, b segment) bool { return a.route == b.route && a.heldAt == b.heldAt })
 }
 
 // updateHolds sets heldAt to feedPosition in the segments whose route has become unusable, and clears it in the usable segments.
@@ -157,4 +163,5 @@ func (t *routeTable) updateHolds(feedPosition kv.Timestamp) {
 			s.heldAt = feedPosition
 		}
 	}
+	t.joinSegments()
 }

@@ -73,6 +73,58 @@ func (StoreRecord_State) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type MergeStep_Kind int32
+
+const (
+	MergeStep_KIND_UNSPECIFIED MergeStep_Kind = 0
+	MergeStep_COMMIT           MergeStep_Kind = 1 // for the target: every replica of the source has acknowledged its freeze
+	MergeStep_ABORT            MergeStep_Kind = 2 // for the target
+	MergeStep_THAW             MergeStep_Kind = 3 // for the source: the attempt is aborted
+)
+
+// Enum value maps for MergeStep_Kind.
+var (
+	MergeStep_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "COMMIT",
+		2: "ABORT",
+		3: "THAW",
+	}
+	MergeStep_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"COMMIT":           1,
+		"ABORT":            2,
+		"THAW":             3,
+	}
+)
+
+func (x MergeStep_Kind) Enum() *MergeStep_Kind {
+	p := new(MergeStep_Kind)
+	*p = x
+	return p
+}
+
+func (x MergeStep_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MergeStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (MergeStep_Kind) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[1]
+}
+
+func (x MergeStep_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MergeStep_Kind.Descriptor instead.
+func (MergeStep_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type FrontierHold_Reason int32
 
 const (
@@ -80,6 +132,7 @@ const (
 	FrontierHold_LOCK               FrontierHold_Reason = 1
 	FrontierHold_SPLIT              FrontierHold_Reason = 2
 	FrontierHold_NO_QUORUM          FrontierHold_Reason = 3
+	FrontierHold_MERGE              FrontierHold_Reason = 4
 )
 
 // Enum value maps for FrontierHold_Reason.
@@ -89,12 +142,14 @@ var (
 		1: "LOCK",
 		2: "SPLIT",
 		3: "NO_QUORUM",
+		4: "MERGE",
 	}
 	FrontierHold_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
 		"LOCK":               1,
 		"SPLIT":              2,
 		"NO_QUORUM":          3,
+		"MERGE":              4,
 	}
 )
 
@@ -109,11 +164,11 @@ func (x FrontierHold_Reason) String() string {
 }
 
 func (FrontierHold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_cluster_proto_enumTypes[1].Descriptor()
+	return file_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (FrontierHold_Reason) Type() protoreflect.EnumType {
-	return &file_cluster_proto_enumTypes[1]
+	return &file_cluster_proto_enumTypes[2]
 }
 
 func (x FrontierHold_Reason) Number() protoreflect.EnumNumber {
@@ -122,7 +177,7 @@ func (x FrontierHold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FrontierHold_Reason.Descriptor instead.
 func (FrontierHold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
@@ -809,13 +864,14 @@ func (x *ActivateCatalog) GetIsExplicit() bool {
 }
 
 // Split asks a leader to start a new region at each of keys, which ascend and lie inside its
-// region; at most 1,000. A key that already starts the region is ignored. Answer: Done, or a
+// region; at most 1,000. A key that already starts the region splits nothing. Answer: Done, or a
 // retryable Failure. A region with many recent commits splits only at the last keys, so the sender
 // repeats the request until the status shows all of them.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	IsManual      bool                   `protobuf:"varint,3,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"` // the regions that start at keys get RegionReport.has_manual_start
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +920,66 @@ func (x *Split) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *Split) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
+}
+
+// MergeStep passes between the two regions of a merge. The source repeats its step until it is absorbed or thawed.
+type MergeStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          MergeStep_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=readset.MergeStep_Kind" json:"kind,omitempty"`
+	Attempt       *MergeAttempt          `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeStep) Reset() {
+	*x = MergeStep{}
+	mi := &file_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeStep) ProtoMessage() {}
+
+func (x *MergeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
+func (*MergeStep) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MergeStep) GetKind() MergeStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return MergeStep_KIND_UNSPECIFIED
+}
+
+func (x *MergeStep) GetAttempt() *MergeAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 // Operation gives a region's leader a target. The leader adds learners, promotes them, removes
 // voters and transfers leadership, one step at a time, and forgets the target if it loses
 // leadership or stalls. Answer, if requested: Done, as soon as the target is accepted.
@@ -875,13 +991,16 @@ type Operation struct {
 	LeaderStoreId uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // 0: any voter
 	IsManual      bool                   `protobuf:"varint,5,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`                   // the region reports is_pinned for ten minutes
 	IsLeaderOnly  bool                   `protobuf:"varint,6,opt,name=is_leader_only,json=isLeaderOnly,proto3" json:"is_leader_only,omitempty"`     // with is_manual: the operator has not chosen the voters
+	// Instead of voters and a leader: the left neighbor, on the same stores, that is to absorb the region. is_manual then overrides
+	// RegionReport.has_manual_start.
+	MergeTarget   *Region `protobuf:"bytes,7,opt,name=merge_target,json=mergeTarget,proto3" json:"merge_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1012,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1025,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Operation) GetRegionId() uint64 {
@@ -951,6 +1070,13 @@ func (x *Operation) GetIsLeaderOnly() bool {
 	return false
 }
 
+func (x *Operation) GetMergeTarget() *Region {
+	if x != nil {
+		return x.MergeTarget
+	}
+	return nil
+}
+
 // StoreReport goes to the leader of the system region about twice a second, and sooner after a
 // change. It is soft state. Answer: ReportAck, unless the recipient lacks the base.
 type StoreReport struct {
@@ -980,7 +1106,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1118,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1131,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreReport) GetStoreId() uint64 {
@@ -1145,7 +1271,7 @@ type DiskSpace struct {
 
 func (x *DiskSpace) Reset() {
 	*x = DiskSpace{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1283,7 @@ func (x *DiskSpace) String() string {
 func (*DiskSpace) ProtoMessage() {}
 
 func (x *DiskSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1296,7 @@ func (x *DiskSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
 func (*DiskSpace) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskSpace) GetTotalBytes() uint64 {
@@ -1200,7 +1326,7 @@ type FrontierHold struct {
 
 func (x *FrontierHold) Reset() {
 	*x = FrontierHold{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1338,7 @@ func (x *FrontierHold) String() string {
 func (*FrontierHold) ProtoMessage() {}
 
 func (x *FrontierHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1351,7 @@ func (x *FrontierHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrontierHold.ProtoReflect.Descriptor instead.
 func (*FrontierHold) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FrontierHold) GetBound() uint64 {
@@ -1267,7 +1393,7 @@ type ReportAck struct {
 
 func (x *ReportAck) Reset() {
 	*x = ReportAck{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1405,7 @@ func (x *ReportAck) String() string {
 func (*ReportAck) ProtoMessage() {}
 
 func (x *ReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1418,7 @@ func (x *ReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAck.ProtoReflect.Descriptor instead.
 func (*ReportAck) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportAck) GetReportId() uint64 {
@@ -1317,16 +1443,19 @@ func (x *ReportAck) GetMaxRegionBytes() uint64 {
 }
 
 type ReplicaName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RegionId  uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Of the keys that a replica has, if it may have been removed. They show whether its region has been absorbed.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1467,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1480,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaName) GetRegionId() uint64 {
@@ -1368,17 +1497,32 @@ func (x *ReplicaName) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *ReplicaName) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ReplicaName) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // RemovalNotice lists the audited replicas that a committed membership change has removed.
 type RemovalNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ReplicaName         `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Replicas          []*ReplicaName         `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	AbsorbedRegionIds []uint64               `protobuf:"varint,2,rep,packed,name=absorbed_region_ids,json=absorbedRegionIds,proto3" json:"absorbed_region_ids,omitempty"` // of the audited replicas whose regions no longer exist
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1534,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,12 +1547,19 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemovalNotice) GetReplicas() []*ReplicaName {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *RemovalNotice) GetAbsorbedRegionIds() []uint64 {
+	if x != nil {
+		return x.AbsorbedRegionIds
 	}
 	return nil
 }
@@ -1420,19 +1571,21 @@ type RegionReport struct {
 	Term                   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	ByteCount              uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	WritesPerSecond        float32                `protobuf:"fixed32,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
-	IsChanging             bool                   `protobuf:"varint,6,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"` // an Operation is in progress
+	IsChanging             bool                   `protobuf:"varint,6,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"` // an Operation, a split or a merge is in progress
 	IsPinned               bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	LaggingStoreIds        []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`                      // of the voters that the leader finds down or behind
 	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // that of the leader's Route
 	IsLeaderPin            bool                   `protobuf:"varint,10,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                                         // with is_pinned: the voters may still be spread over zones
 	MiddleKey              []byte                 `protobuf:"bytes,11,opt,name=middle_key,json=middleKey,proto3" json:"middle_key,omitempty"`                                                  // of a region with several buckets: the start of the bucket that divides its bytes most evenly
+	HasManualStart         bool                   `protobuf:"varint,12,opt,name=has_manual_start,json=hasManualStart,proto3" json:"has_manual_start,omitempty"`                                // an operator has split at its start key, so placement does not merge it into its left neighbor
+	HasLegacyRequests      bool                   `protobuf:"varint,13,opt,name=has_legacy_requests,json=hasLegacyRequests,proto3" json:"has_legacy_requests,omitempty"`                       // records of format version 1 have yet to expire, and keep it from being absorbed
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1597,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1610,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -1537,6 +1690,20 @@ func (x *RegionReport) GetMiddleKey() []byte {
 	return nil
 }
 
+func (x *RegionReport) GetHasManualStart() bool {
+	if x != nil {
+		return x.HasManualStart
+	}
+	return false
+}
+
+func (x *RegionReport) GetHasLegacyRequests() bool {
+	if x != nil {
+		return x.HasLegacyRequests
+	}
+	return false
+}
+
 // StatusRequest asks the leader of the system region. Answer: Status.
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1546,7 +1713,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1725,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1738,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type Status struct {
@@ -1587,7 +1754,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1766,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1779,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Status) GetInfo() *ClusterInfo {
@@ -1661,7 +1828,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1840,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1853,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreStatus) GetRecord() *StoreRecord {
@@ -1778,10 +1945,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_explicit\x18\x03 \x01(\bR\n" +
-	"isExplicit\"8\n" +
+	"isExplicit\"U\n" +
 	"\x05Split\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xdb\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +
+	"\tis_manual\x18\x03 \x01(\bR\bisManual\"\xa8\x01\n" +
+	"\tMergeStep\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.readset.MergeStep.KindR\x04kind\x12/\n" +
+	"\aattempt\x18\x02 \x01(\v2\x15.readset.MergeAttemptR\aattempt\"=\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x01\x12\t\n" +
+	"\x05ABORT\x10\x02\x12\b\n" +
+	"\x04THAW\x10\x03\"\x8f\x02\n" +
 	"\tOperation\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1e\n" +
 	"\n" +
@@ -1790,7 +1967,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
 	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
-	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xd6\x05\n" +
+	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\x122\n" +
+	"\fmerge_target\x18\a \x01(\v2\x0f.readset.RegionR\vmergeTarget\"\xd6\x05\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1818,27 +1996,33 @@ const file_cluster_proto_rawDesc = "" +
 	"\tDiskSpace\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"\xfc\x01\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"\x87\x02\n" +
 	"\fFrontierHold\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x04R\x05bound\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.readset.FrontierHold.ReasonR\x06reason\x12\x1b\n" +
 	"\tregion_id\x18\x03 \x01(\x04R\bregionId\x12=\n" +
-	"\x0etransaction_id\x18\x04 \x01(\v2\x16.readset.TransactionIDR\rtransactionId\"D\n" +
+	"\x0etransaction_id\x18\x04 \x01(\v2\x16.readset.TransactionIDR\rtransactionId\"O\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04LOCK\x10\x01\x12\t\n" +
 	"\x05SPLIT\x10\x02\x12\r\n" +
-	"\tNO_QUORUM\x10\x03\"\x80\x01\n" +
+	"\tNO_QUORUM\x10\x03\x12\t\n" +
+	"\x05MERGE\x10\x04\"\x80\x01\n" +
 	"\tReportAck\x12\x1b\n" +
 	"\treport_id\x18\x01 \x01(\x04R\breportId\x12,\n" +
 	"\x06newest\x18\x02 \x01(\v2\x14.readset.FencedStampR\x06newest\x12(\n" +
-	"\x10max_region_bytes\x18\x03 \x01(\x04R\x0emaxRegionBytes\"I\n" +
+	"\x10max_region_bytes\x18\x03 \x01(\x04R\x0emaxRegionBytes\"\x7f\n" +
 	"\vReplicaName\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"q\n" +
 	"\rRemovalNotice\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xc9\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\x12.\n" +
+	"\x13absorbed_region_ids\x18\x02 \x03(\x04R\x11absorbedRegionIds\"\xa3\x04\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1854,7 +2038,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\ris_leader_pin\x18\n" +
 	" \x01(\bR\visLeaderPin\x12\x1d\n" +
 	"\n" +
-	"middle_key\x18\v \x01(\fR\tmiddleKeyB\x1c\n" +
+	"middle_key\x18\v \x01(\fR\tmiddleKey\x12(\n" +
+	"\x10has_manual_start\x18\f \x01(\bR\x0ehasManualStart\x12.\n" +
+	"\x13has_legacy_requests\x18\r \x01(\bR\x11hasLegacyRequestsB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
 	"\rStatusRequest\"\xd8\x01\n" +
 	"\x06Status\x12(\n" +
@@ -1880,62 +2066,68 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
-	(FrontierHold_Reason)(0),   // 1: readset.FrontierHold.Reason
-	(*Bootstrap)(nil),          // 2: readset.Bootstrap
-	(*ClusterInfoRequest)(nil), // 3: readset.ClusterInfoRequest
-	(*ClusterInfo)(nil),        // 4: readset.ClusterInfo
-	(*StoreRecord)(nil),        // 5: readset.StoreRecord
-	(*SnapshotProtection)(nil), // 6: readset.SnapshotProtection
-	(*SystemRequest)(nil),      // 7: readset.SystemRequest
-	(*ActivateCatalog)(nil),    // 8: readset.ActivateCatalog
-	(*Split)(nil),              // 9: readset.Split
-	(*Operation)(nil),          // 10: readset.Operation
-	(*StoreReport)(nil),        // 11: readset.StoreReport
-	(*DiskSpace)(nil),          // 12: readset.DiskSpace
-	(*FrontierHold)(nil),       // 13: readset.FrontierHold
-	(*ReportAck)(nil),          // 14: readset.ReportAck
-	(*ReplicaName)(nil),        // 15: readset.ReplicaName
-	(*RemovalNotice)(nil),      // 16: readset.RemovalNotice
-	(*RegionReport)(nil),       // 17: readset.RegionReport
-	(*StatusRequest)(nil),      // 18: readset.StatusRequest
-	(*Status)(nil),             // 19: readset.Status
-	(*StoreStatus)(nil),        // 20: readset.StoreStatus
-	(*Region)(nil),             // 21: readset.Region
-	(*TransactionID)(nil),      // 22: readset.TransactionID
-	(*FencedStamp)(nil),        // 23: readset.FencedStamp
+	(MergeStep_Kind)(0),        // 1: readset.MergeStep.Kind
+	(FrontierHold_Reason)(0),   // 2: readset.FrontierHold.Reason
+	(*Bootstrap)(nil),          // 3: readset.Bootstrap
+	(*ClusterInfoRequest)(nil), // 4: readset.ClusterInfoRequest
+	(*ClusterInfo)(nil),        // 5: readset.ClusterInfo
+	(*StoreRecord)(nil),        // 6: readset.StoreRecord
+	(*SnapshotProtection)(nil), // 7: readset.SnapshotProtection
+	(*SystemRequest)(nil),      // 8: readset.SystemRequest
+	(*ActivateCatalog)(nil),    // 9: readset.ActivateCatalog
+	(*Split)(nil),              // 10: readset.Split
+	(*MergeStep)(nil),          // 11: readset.MergeStep
+	(*Operation)(nil),          // 12: readset.Operation
+	(*StoreReport)(nil),        // 13: readset.StoreReport
+	(*DiskSpace)(nil),          // 14: readset.DiskSpace
+	(*FrontierHold)(nil),       // 15: readset.FrontierHold
+	(*ReportAck)(nil),          // 16: readset.ReportAck
+	(*ReplicaName)(nil),        // 17: readset.ReplicaName
+	(*RemovalNotice)(nil),      // 18: readset.RemovalNotice
+	(*RegionReport)(nil),       // 19: readset.RegionReport
+	(*StatusRequest)(nil),      // 20: readset.StatusRequest
+	(*Status)(nil),             // 21: readset.Status
+	(*StoreStatus)(nil),        // 22: readset.StoreStatus
+	(*Region)(nil),             // 23: readset.Region
+	(*MergeAttempt)(nil),       // 24: readset.MergeAttempt
+	(*TransactionID)(nil),      // 25: readset.TransactionID
+	(*FencedStamp)(nil),        // 26: readset.FencedStamp
 }
 var file_cluster_proto_depIdxs = []int32{
-	21, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
-	5,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
-	6,  // 2: readset.ClusterInfo.snapshot_protections:type_name -> readset.SnapshotProtection
+	23, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
+	6,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
+	7,  // 2: readset.ClusterInfo.snapshot_protections:type_name -> readset.SnapshotProtection
 	0,  // 3: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
-	5,  // 4: readset.SystemRequest.join:type_name -> readset.StoreRecord
-	5,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
-	8,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
-	6,  // 7: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
-	17, // 8: readset.StoreReport.regions:type_name -> readset.RegionReport
-	13, // 9: readset.StoreReport.holds:type_name -> readset.FrontierHold
-	15, // 10: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	12, // 11: readset.StoreReport.disk_space:type_name -> readset.DiskSpace
-	1,  // 12: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
-	22, // 13: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
-	23, // 14: readset.ReportAck.newest:type_name -> readset.FencedStamp
-	15, // 15: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	21, // 16: readset.RegionReport.region:type_name -> readset.Region
-	4,  // 17: readset.Status.info:type_name -> readset.ClusterInfo
-	20, // 18: readset.Status.stores:type_name -> readset.StoreStatus
-	17, // 19: readset.Status.regions:type_name -> readset.RegionReport
-	5,  // 20: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	11, // 21: readset.StoreStatus.report:type_name -> readset.StoreReport
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 4: readset.SystemRequest.join:type_name -> readset.StoreRecord
+	6,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
+	9,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
+	7,  // 7: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
+	1,  // 8: readset.MergeStep.kind:type_name -> readset.MergeStep.Kind
+	24, // 9: readset.MergeStep.attempt:type_name -> readset.MergeAttempt
+	23, // 10: readset.Operation.merge_target:type_name -> readset.Region
+	19, // 11: readset.StoreReport.regions:type_name -> readset.RegionReport
+	15, // 12: readset.StoreReport.holds:type_name -> readset.FrontierHold
+	17, // 13: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	14, // 14: readset.StoreReport.disk_space:type_name -> readset.DiskSpace
+	2,  // 15: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
+	25, // 16: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
+	26, // 17: readset.ReportAck.newest:type_name -> readset.FencedStamp
+	17, // 18: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	23, // 19: readset.RegionReport.region:type_name -> readset.Region
+	5,  // 20: readset.Status.info:type_name -> readset.ClusterInfo
+	22, // 21: readset.Status.stores:type_name -> readset.StoreStatus
+	19, // 22: readset.Status.regions:type_name -> readset.RegionReport
+	6,  // 23: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	13, // 24: readset.StoreStatus.report:type_name -> readset.StoreReport
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1957,14 +2149,14 @@ func file_cluster_proto_init() {
 		(*SystemRequest_RequireVersion)(nil),
 		(*SystemRequest_ActivateVersion)(nil),
 	}
-	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   19,
+			NumEnums:      3,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -127,15 +127,15 @@ func (x *Span) GetEnd() []byte {
 	return nil
 }
 
-// Region describes a Raft group and the keys that it stores. Regions never merge, and a split
-// leaves the id with the left part, so an id keeps its start key forever. The system region has
+// Region describes a Raft group and the keys that it stores. A split and a merge both leave the id
+// with the left part, so an id keeps its start key for as long as it exists. The system region has
 // id 1 and no keys.
 type Region struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Rises with every split and membership change, and is inherited by the right part of a split:
+	// Rises with every split, merge and membership change, and each new region starts above its predecessors:
 	// of two descriptors that overlap, the one with the higher generation is newer.
 	Generation    uint64     `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas      []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -556,6 +556,68 @@ func (x *ReadResult) GetLockOwners() []*TransactionID {
 	return nil
 }
 
+// MergeAttempt is one attempt of a region, the target, to absorb its right neighbor, the source. It commits if the
+// target's log has the merge at target_generation, and any other rise of that generation aborts it.
+type MergeAttempt struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TargetId         uint64                 `protobuf:"varint,1,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	TargetGeneration uint64                 `protobuf:"varint,2,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
+	SourceId         uint64                 `protobuf:"varint,3,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MergeAttempt) Reset() {
+	*x = MergeAttempt{}
+	mi := &file_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeAttempt) ProtoMessage() {}
+
+func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeAttempt.ProtoReflect.Descriptor instead.
+func (*MergeAttempt) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MergeAttempt) GetTargetId() uint64 {
+	if x != nil {
+		return x.TargetId
+	}
+	return 0
+}
+
+func (x *MergeAttempt) GetTargetGeneration() uint64 {
+	if x != nil {
+		return x.TargetGeneration
+	}
+	return 0
+}
+
+func (x *MergeAttempt) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -607,7 +669,11 @@ const file_data_proto_rawDesc = "" +
 	"\vlocked_keys\x18\x03 \x03(\fR\n" +
 	"lockedKeys\x127\n" +
 	"\vlock_owners\x18\x04 \x03(\v2\x16.readset.TransactionIDR\n" +
-	"lockOwnersB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"lockOwners\"u\n" +
+	"\fMergeAttempt\x12\x1b\n" +
+	"\ttarget_id\x18\x01 \x01(\x04R\btargetId\x12+\n" +
+	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\x12\x1b\n" +
+	"\tsource_id\x18\x03 \x01(\x04R\bsourceIdB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_data_proto_rawDescOnce sync.Once
@@ -621,7 +687,7 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_data_proto_goTypes = []any{
 	(*Stamp)(nil),         // 0: readset.Stamp
 	(*Span)(nil),          // 1: readset.Span
@@ -631,7 +697,8 @@ var file_data_proto_goTypes = []any{
 	(*ReadRange)(nil),     // 5: readset.ReadRange
 	(*ReadReply)(nil),     // 6: readset.ReadReply
 	(*ReadResult)(nil),    // 7: readset.ReadResult
-	(*TransactionID)(nil), // 8: readset.TransactionID
+	(*MergeAttempt)(nil),  // 8: readset.MergeAttempt
+	(*TransactionID)(nil), // 9: readset.TransactionID
 }
 var file_data_proto_depIdxs = []int32{
 	3, // 0: readset.Region.replicas:type_name -> readset.Replica
@@ -639,7 +706,7 @@ var file_data_proto_depIdxs = []int32{
 	5, // 2: readset.Read.ranges:type_name -> readset.ReadRange
 	1, // 3: readset.ReadRange.span:type_name -> readset.Span
 	7, // 4: readset.ReadReply.results:type_name -> readset.ReadResult
-	8, // 5: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
+	9, // 5: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -659,7 +726,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

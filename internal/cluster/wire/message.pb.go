@@ -146,6 +146,7 @@ type Message struct {
 	//	*Message_RenewLease
 	//	*Message_FindCommits
 	//	*Message_FoundCommits
+	//	*Message_MergeStep
 	//	*Message_AdoptStore
 	//	*Message_AdoptionState
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -546,6 +547,15 @@ func (x *Message) GetFoundCommits() *FoundCommits {
 	return nil
 }
 
+func (x *Message) GetMergeStep() *MergeStep {
+	if x != nil {
+		if x, ok := x.Body.(*Message_MergeStep); ok {
+			return x.MergeStep
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAdoptStore() *AdoptStore {
 	if x != nil {
 		if x, ok := x.Body.(*Message_AdoptStore); ok {
@@ -720,6 +730,10 @@ type Message_FoundCommits struct {
 	FoundCommits *FoundCommits `protobuf:"bytes,40,opt,name=found_commits,json=foundCommits,proto3,oneof"`
 }
 
+type Message_MergeStep struct {
+	MergeStep *MergeStep `protobuf:"bytes,50,opt,name=merge_step,json=mergeStep,proto3,oneof"`
+}
+
 type Message_AdoptStore struct {
 	AdoptStore *AdoptStore `protobuf:"bytes,60,opt,name=adopt_store,json=adoptStore,proto3,oneof"`
 }
@@ -803,6 +817,8 @@ func (*Message_RenewLease) isMessage_Body() {}
 func (*Message_FindCommits) isMessage_Body() {}
 
 func (*Message_FoundCommits) isMessage_Body() {}
+
+func (*Message_MergeStep) isMessage_Body() {}
 
 func (*Message_AdoptStore) isMessage_Body() {}
 
@@ -935,7 +951,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xc0\x12\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xf5\x12\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -987,7 +1003,9 @@ const file_message_proto_rawDesc = "" +
 	"\vrenew_lease\x18& \x01(\v2\x13.readset.RenewLeaseH\x00R\n" +
 	"renewLease\x129\n" +
 	"\ffind_commits\x18' \x01(\v2\x14.readset.FindCommitsH\x00R\vfindCommits\x12<\n" +
-	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x126\n" +
+	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x123\n" +
+	"\n" +
+	"merge_step\x182 \x01(\v2\x12.readset.MergeStepH\x00R\tmergeStep\x126\n" +
 	"\vadopt_store\x18< \x01(\v2\x13.readset.AdoptStoreH\x00R\n" +
 	"adoptStore\x12?\n" +
 	"\x0eadoption_state\x18= \x01(\v2\x16.readset.AdoptionStateH\x00R\radoptionStateB\x06\n" +
@@ -1074,8 +1092,9 @@ var file_message_proto_goTypes = []any{
 	(*RenewLease)(nil),         // 37: readset.RenewLease
 	(*FindCommits)(nil),        // 38: readset.FindCommits
 	(*FoundCommits)(nil),       // 39: readset.FoundCommits
-	(*AdoptStore)(nil),         // 40: readset.AdoptStore
-	(*AdoptionState)(nil),      // 41: readset.AdoptionState
+	(*MergeStep)(nil),          // 40: readset.MergeStep
+	(*AdoptStore)(nil),         // 41: readset.AdoptStore
+	(*AdoptionState)(nil),      // 42: readset.AdoptionState
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1116,14 +1135,15 @@ var file_message_proto_depIdxs = []int32{
 	37, // 35: readset.Message.renew_lease:type_name -> readset.RenewLease
 	38, // 36: readset.Message.find_commits:type_name -> readset.FindCommits
 	39, // 37: readset.Message.found_commits:type_name -> readset.FoundCommits
-	40, // 38: readset.Message.adopt_store:type_name -> readset.AdoptStore
-	41, // 39: readset.Message.adoption_state:type_name -> readset.AdoptionState
-	0,  // 40: readset.Failure.code:type_name -> readset.Failure.Code
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 38: readset.Message.merge_step:type_name -> readset.MergeStep
+	41, // 39: readset.Message.adopt_store:type_name -> readset.AdoptStore
+	42, // 40: readset.Message.adoption_state:type_name -> readset.AdoptionState
+	0,  // 41: readset.Failure.code:type_name -> readset.Failure.Code
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1176,6 +1196,7 @@ func file_message_proto_init() {
 		(*Message_RenewLease)(nil),
 		(*Message_FindCommits)(nil),
 		(*Message_FoundCommits)(nil),
+		(*Message_MergeStep)(nil),
 		(*Message_AdoptStore)(nil),
 		(*Message_AdoptionState)(nil),
 	}

@@ -49,9 +49,10 @@ type PeerBatch struct {
 	// The regions in which the sender follows the recipient, and in answer those of them that the sender does not lead.
 	FollowedRegionIds []uint64        `protobuf:"varint,16,rep,packed,name=followed_region_ids,json=followedRegionIds,proto3" json:"followed_region_ids,omitempty"`
 	UnledRegionIds    []uint64        `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
-	IsCopy            bool            `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`               // the sender runs on a copy of its store, which is unverified or has synced no Raft state since its start
-	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`   // the sender is a copy that has failed the verification, and is about to stop
-	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy: the stores that the sender hears at unregistered addresses
+	IsCopy            bool            `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`                        // the sender runs on a copy of its store, which is unverified or has synced no Raft state since its start
+	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`            // the sender is a copy that has failed the verification, and is about to stop
+	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"`          // for a copy: the stores that the sender hears at unregistered addresses
+	FrozenAttempts    []*MergeAttempt `protobuf:"bytes,30,rep,name=frozen_attempts,json=frozenAttempts,proto3" json:"frozen_attempts,omitempty"` // for the source's leader: the sender's replica is durably frozen, beside the target's
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -236,6 +237,13 @@ func (x *PeerBatch) GetIsOutdated() bool {
 func (x *PeerBatch) GetMovedStores() []*StoreAddress {
 	if x != nil {
 		return x.MovedStores
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetFrozenAttempts() []*MergeAttempt {
+	if x != nil {
+		return x.FrozenAttempts
 	}
 	return nil
 }
@@ -954,7 +962,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\x9e\a\n" +
+	"data.proto\"\xde\a\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -984,7 +992,8 @@ const file_peer_proto_rawDesc = "" +
 	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12\x1f\n" +
 	"\vis_outdated\x18\x15 \x01(\bR\n" +
 	"isOutdated\x128\n" +
-	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\"C\n" +
+	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\x12>\n" +
+	"\x0ffrozen_attempts\x18\x1e \x03(\v2\x15.readset.MergeAttemptR\x0efrozenAttempts\"C\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"e\n" +
@@ -1082,7 +1091,8 @@ var file_peer_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),      // 7: readset.SnapshotChunk
 	(*SnapshotResumption)(nil), // 8: readset.SnapshotResumption
 	(*SnapshotAck)(nil),        // 9: readset.SnapshotAck
-	(*Region)(nil),             // 10: readset.Region
+	(*MergeAttempt)(nil),       // 10: readset.MergeAttempt
+	(*Region)(nil),             // 11: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
 	4,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
@@ -1091,18 +1101,19 @@ var file_peer_proto_depIdxs = []int32{
 	7,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
 	9,  // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
 	1,  // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
-	1,  // 6: readset.AdoptStore.stores:type_name -> readset.StoreAddress
-	1,  // 7: readset.AdoptionState.store:type_name -> readset.StoreAddress
-	6,  // 8: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	5,  // 9: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	10, // 10: readset.SnapshotChunk.region:type_name -> readset.Region
-	8,  // 11: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
-	8,  // 12: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 6: readset.PeerBatch.frozen_attempts:type_name -> readset.MergeAttempt
+	1,  // 7: readset.AdoptStore.stores:type_name -> readset.StoreAddress
+	1,  // 8: readset.AdoptionState.store:type_name -> readset.StoreAddress
+	6,  // 9: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	5,  // 10: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	11, // 11: readset.SnapshotChunk.region:type_name -> readset.Region
+	8,  // 12: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
+	8,  // 13: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

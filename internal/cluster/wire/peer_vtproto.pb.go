@@ -79,6 +79,13 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 		}
 		r.MovedStores = tmpContainer
 	}
+	if rhs := m.FrozenAttempts; rhs != nil {
+		tmpContainer := make([]*MergeAttempt, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FrozenAttempts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -346,6 +353,20 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FrozenAttempts) > 0 {
+		for iNdEx := len(m.FrozenAttempts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FrozenAttempts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.CanSplitPrepares {
 		i--
@@ -1309,6 +1330,12 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.CanSplitPrepares {
 		n += 3
 	}
+	if len(m.FrozenAttempts) > 0 {
+		for _, e := range m.FrozenAttempts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2198,6 +2225,40 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanSplitPrepares = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenAttempts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FrozenAttempts = append(m.FrozenAttempts, &MergeAttempt{})
+			if err := m.FrozenAttempts[len(m.FrozenAttempts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1166,6 +1166,9 @@ type ReadRequests struct {
 	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	MinTimeMillis uint64                 `protobuf:"varint,4,opt,name=min_time_millis,json=minTimeMillis,proto3" json:"min_time_millis,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"` // of the previous answer
+	// If set, only the routing keys in [min_key, limit_key). A region that has merged has more than the sender needs.
+	MinKey        []byte `protobuf:"bytes,6,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
+	LimitKey      []byte `protobuf:"bytes,7,opt,name=limit_key,json=limitKey,proto3" json:"limit_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1234,20 @@ func (x *ReadRequests) GetMinTimeMillis() uint64 {
 func (x *ReadRequests) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ReadRequests) GetMinKey() []byte {
+	if x != nil {
+		return x.MinKey
+	}
+	return nil
+}
+
+func (x *ReadRequests) GetLimitKey() []byte {
+	if x != nil {
+		return x.LimitKey
 	}
 	return nil
 }
@@ -1305,9 +1322,11 @@ func (x *Requests) GetUnrecordedMillis() uint64 {
 
 // WatermarksRequest asks a node how far the regions that it leads have resolved. Answer: Watermarks.
 type WatermarksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Regions for which the last request got no answer. The leader of a region that has absorbed one reports its own watermark for it.
+	MissingRegionIds []uint64 `protobuf:"varint,1,rep,packed,name=missing_region_ids,json=missingRegionIds,proto3" json:"missing_region_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatermarksRequest) Reset() {
@@ -1338,6 +1357,13 @@ func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatermarksRequest.ProtoReflect.Descriptor instead.
 func (*WatermarksRequest) Descriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WatermarksRequest) GetMissingRegionIds() []uint64 {
+	if x != nil {
+		return x.MissingRegionIds
+	}
+	return nil
 }
 
 // Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
@@ -1577,19 +1603,22 @@ const file_transaction_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
 	"timeMillis\x12+\n" +
-	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x9b\x01\n" +
+	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\xd1\x01\n" +
 	"\fReadRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12&\n" +
 	"\x0fmin_time_millis\x18\x04 \x01(\x04R\rminTimeMillis\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xa9\x01\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x17\n" +
+	"\amin_key\x18\x06 \x01(\fR\x06minKey\x12\x1b\n" +
+	"\tlimit_key\x18\a \x01(\fR\blimitKey\"\xa9\x01\n" +
 	"\bRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.readset.CommittedRequestR\brequests\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
 	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\x12+\n" +
-	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x13\n" +
-	"\x11WatermarksRequest\"\xc4\x01\n" +
+	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"A\n" +
+	"\x11WatermarksRequest\x12,\n" +
+	"\x12missing_region_ids\x18\x01 \x03(\x04R\x10missingRegionIds\"\xc4\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +

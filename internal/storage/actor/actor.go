@@ -33,6 +33,12 @@ type actor struct {
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.
 	dataVersion atomic.Uint64
+	// generation is that of the replica's descriptor in the engine, or 0 without a state.
+	generation atomic.Uint64
+	// durableAttempt is the last attempt for which the replica was durably frozen in this run of the store, or nil.
+	durableAttempt atomic.Pointer[format.MergeAttempt]
+	// isAbsorbed means that the region no longer exists, and the actor has nothing left to do.
+	isAbsorbed atomic.Bool
 	// handlerStepCount is odd while the handler runs. checkedStepCount is its value at the last call of Table.CheckProgress.
 	handlerStepCount atomic.Uint64
 	checkedStepCount uint64
@@ -49,11 +55,14 @@ type actor struct {
 	// would have forgotten its votes.
 	destroyedID uint64
 	// leader is set once the replica has applied an entry of a term in which it still leads.
-	leader          *leader
-	transfers       transfers
-	maintenance     maintenance
-	checkpoint      checkpoint
-	admission       admission
+	leader      *leader
+	transfers   transfers
+	maintenance maintenance
+	checkpoint  checkpoint
+	admission   admission
+	freezeAck   freezeAck
+	// source is the state of a stopped right neighbor, from takeSource until deleteSource.
+	source          *region.State
 	activeUntil     time.Duration // see activeDuration
 	isStatusChanged bool
 }
@@ -105,7 +114,9 @@ func (a *actor) processBatch(events []event) (err error) {
 	}
 	for a.replica != nil && (a.leader.advance() || a.replica.Process()) { //nolint:revive // the condition does the work
 	}
-	if a.disk.Flush(); a.isStatusChanged {
+	a.disk.Flush()
+	a.publishGeneration()
+	if a.isStatusChanged {
 		a.publishStatus()
 	}
 	if a.leader != nil {
@@ -125,6 +136,7 @@ func (a *actor) tick() {
 	}
 	a.replica.Tick()
 	a.tickTransfers()
+	a.acknowledgeFreeze()
 	if a.leader != nil {
 		a.leader.tick()
 	}
@@ -174,6 +186,9 @@ func (a *actor) receiveRequest(to wire.Requester, message *wire.Message) {
 		if query := body.QueryTransaction; a.answerQuery(to, query) {
 			return
 		}
+	case *wire.Message_MergeStep:
+		a.receiveMergeStep(to.Address, body.MergeStep)
+		return
 	case *wire.Message_Operation:
 		// A leader that must leave passes the operation to its successor, which does not lead yet.
 		if body.Operation.GetGeneration() == 0 && to.RequestID == 0 && a.replica != nil {
@@ -181,7 +196,9 @@ func (a *actor) receiveRequest(to wire.Requester, message *wire.Message) {
 			return
 		}
 	}
-	if a.leader == nil || !a.leader.receiveRequest(to, message) {
+	if query := message.GetQueryTransaction(); query != nil && query.RegionId != a.regionID {
+		a.table.replyNotLeader(to, message, query.RegionId, "") // the replica that had absorbed that region is gone
+	} else if a.leader == nil || !a.leader.receiveRequest(to, message) {
 		var leaderAddress string
 		if a.replica != nil && a.replica.LeaderPeer != nil {
 			leaderAddress = a.replica.LeaderPeer.GetAddress()
@@ -192,10 +209,14 @@ func (a *actor) receiveRequest(to wire.Requester, message *wire.Message) {
 
 // answerQuery reports whether the local replica has applied anything of the transaction.
 func (a *actor) answerQuery(to wire.Requester, query *wire.QueryTransaction) bool {
-	if a.getState() == nil {
-		return false
+	var state *wire.TransactionState
+	switch applied := a.getState(); {
+	case applied == nil:
+	case query.RegionId == a.regionID:
+		state = applied.FindTransaction(query.GetId().ToKV())
+	case applied.HasAbsorbed(query.RegionId):
+		state = applied.FindAbsorbedTransaction(query.GetId().ToKV())
 	}
-	state := a.getState().FindTransaction(query.GetId().ToKV())
 	if state != nil {
 		a.table.Reply(to, txn.NewQueryAnswer(query, state))
 	}
@@ -263,8 +284,11 @@ func (a *actor) Apply(entry *raftpb.Entry) {
 	}
 	state.Applied.Index = entry.GetIndex()
 	// Applying earlier entries again would undo a sweep, or write rows that have gone to another region.
-	if effects.startsSweep || len(effects.created) > 0 {
+	if effects.startsSweep || len(effects.created) > 0 || effects.hasMerged {
 		a.writeCheckpoint()
+	}
+	if effects.hasMerged {
+		a.finishMerge()
 	}
 	if len(effects.created) > 0 {
 		a.finishSplit(&effects)
@@ -278,6 +302,7 @@ func (a *actor) Apply(entry *raftpb.Entry) {
 // entryEffects is what the commands of an entry leave to do after the last.
 type entryEffects struct {
 	startsSweep bool
+	hasMerged   bool
 	split       *format.Split
 	created     []*region.State
 }
@@ -288,7 +313,18 @@ func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wi
 		a.activeUntil = a.now + activeDuration
 	}
 	created, failure := a.replica.State.ApplyCommand(command)
+	if failure != nil {
+		return failure
+	}
 	switch body := command.Body.(type) {
+	case *format.Command_Freeze:
+		a.dataVersion.Add(1) // cancels a step of a sweep
+		a.WakeBy(a.now)
+	case *format.Command_Merge:
+		a.absorbSource(body.Merge)
+		effects.hasMerged = true
+	case *format.Command_AbortMerge:
+		a.isStatusChanged = true
 	case *format.Command_Split:
 		effects.split, effects.created = body.Split, created
 	case *format.Command_SplitWithPrepares:
@@ -297,5 +333,5 @@ func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wi
 		a.observeCollect(body.Collect)
 		effects.startsSweep = effects.startsSweep || body.Collect.Sweep
 	}
-	return failure
+	return nil
 }

@@ -60,6 +60,7 @@ type Environment struct {
 type Metrics struct {
 	Transactions                                               txn.Metrics
 	ReadCount, ElectionCount, SnapshotBytes, SweptVersionCount prometheus.Counter
+	MergeCount, AbortedMergeCount                              prometheus.Counter
 	ConfirmationCount                                          prometheus.Counter
 }
 
@@ -115,6 +116,8 @@ func (t Tuning) WithDefaults() Tuning {
 	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 20_000)
 	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
 	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, min(625, t.MaxRegionWritesPerSecond/4))
+	t.Placement.MinSplitBytes, t.Placement.MaxSplitBytes = t.MaxBucketBytes, t.MaxRegionBytes
+	t.Placement.MaxMergedWritesPerSecond = t.MaxRegionWritesPerSecond / 16 // half of the lowest rate at which a region splits
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 256<<20)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)

@@ -37,11 +37,15 @@ type leader struct {
 	reads        []*pendingRead // that have had to wait, oldest first
 	activeReads  requestSet
 	split        *pendingSplit
+	merge        *pendingMerge // in which the region is the source
+	leaving      *leavingKeys
 	collection   collection
 	sizing       sizing
 	// hasSplitTimedOut describes the last attempt to split.
 	hasSplitTimedOut bool
 	nextSplitTime    time.Duration // see splitStepInterval
+	// isDecidingMerge is set while the commit or the abort of a merge, in which the region is the target, awaits the log.
+	isDecidingMerge bool
 	// recordCountTime is when the count of request records last began.
 	recordCountTime time.Duration
 	// proposedPinCount holds an operation back, since a transfer of the leadership would drop those commands.
@@ -78,6 +82,7 @@ func (a *actor) StartLeading() {
 		Leader: l, State: r.State, Term: r.Term, Metrics: &t.Metrics.Transactions,
 		Retention: t.Tuning.TransactionRetention, RequestRetention: t.Tuning.RequestRetention,
 	})
+	l.resumeMerge()
 	if t.Metrics.ElectionCount.Inc(); a.regionID == wire.SystemRegionID {
 		l.system = &system.Leader{
 			Host: t.Host, Oracle: t.OracleServer, State: r.State, Term: r.Term, Address: t.Address, Announce: t.OnSystemChange,
@@ -154,9 +159,13 @@ func (l *leader) receiveWithQuorum(to wire.Requester, message *wire.Message) boo
 	case *wire.Message_ExpireRequests:
 		l.expireRequests(to, body.ExpireRequests)
 	case *wire.Message_Split:
-		l.startSplit(to, body.Split.GetKeys())
+		l.startSplit(to, body.Split.GetKeys(), body.Split.GetIsManual())
 	case *wire.Message_Operation:
-		l.receiveOperation(to, body.Operation)
+		if body.Operation.GetMergeTarget() != nil {
+			l.Reply(to, wire.NewDone(0, l.startMerge(body.Operation)))
+		} else {
+			l.receiveOperation(to, body.Operation)
+		}
 	default:
 		return false
 	}
@@ -168,7 +177,7 @@ func (l *leader) expireRequests(to wire.Requester, request *wire.ExpireRequests)
 	floors := &format.Floors{RequestMillis: request.GetTimeMillis(), UnrecordedRequestMillis: request.GetUnrecordedMillis()}
 	l.proposeCollect(&format.Collect{Floors: floors}, func(failure *wire.Failure) {
 		if !bytes.Equal(l.state.Region.End, request.GetEnd()) {
-			failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split", l.regionID)
+			failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split or merged", l.regionID)
 		}
 		l.Reply(to, wire.NewDone(0, failure))
 	})
@@ -212,6 +221,8 @@ func (l *leader) advance() bool {
 	hasResumed := l.transactions.ResumeWaiters()
 	if l.split != nil {
 		l.advanceSplit()
+	} else if l.merge != nil {
+		l.advanceMerge()
 	} else if l.replica.HasOperation() && l.proposedPinCount == 0 {
 		if successor, remainder := l.replica.AdvanceOperation(); successor != nil {
 			l.table.Send(successor.GetAddress(), &wire.Message{Body: &wire.Message_Operation{Operation: remainder}})
@@ -251,9 +262,7 @@ func (l *leader) proposeQueued() {
 		entry, commands := l.queued, l.queued.proposal.Commands
 		count, isRoutine := 0, true
 		for byteCount := 0; count < len(commands) && byteCount < maxEntryBytes; count++ {
-			if commands[count].GetSplit() != nil || commands[count].GetSplitWithPrepares() != nil {
-				isRoutine = false
-			}
+			isRoutine = isRoutine && !concernsFollowers(commands[count])
 			prepare := commands[count].GetPrepare()
 			byteCount += len(prepare.GetWrites()) + len(prepare.GetReads())
 			for _, record := range prepare.GetRecords() {
@@ -274,6 +283,15 @@ func (l *leader) proposeQueued() {
 		entry.timestamp = l.table.Clock.GetTimestamp()
 		l.queued, l.proposed = rest, append(l.proposed, entry)
 	}
+}
+
+// concernsFollowers reports whether a split or a merge waits for the followers to apply command.
+func concernsFollowers(command *format.Command) bool {
+	switch command.Body.(type) {
+	case *format.Command_Split, *format.Command_SplitWithPrepares, *format.Command_Freeze, *format.Command_Merge, *format.Command_AbortMerge:
+		return true
+	}
+	return false
 }
 
 func (l *leader) takeProposedEntry() (entry proposedEntry) {

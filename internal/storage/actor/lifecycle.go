@@ -1,6 +1,8 @@
 package actor
 
 import (
+	"bytes"
+
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
@@ -17,6 +19,7 @@ func (a *actor) load(records []*format.LogRecord) {
 	a.disk.Load(keys.GetLogState(a.regionID), stored)
 	if stored.IsDestroyed {
 		a.destroyedID, stored = stored.ReplicaId, &format.LogState{}
+		a.retireIfAbsorbed()
 	}
 	if count := len(records); count > 0 && records[count-1].ReplicaId > max(stored.ReplicaId, a.destroyedID) {
 		stored = &format.LogState{ReplicaId: records[count-1].ReplicaId}
@@ -48,7 +51,12 @@ func (a *actor) load(records []*format.LogRecord) {
 	}
 	a.startReplica(log, state)
 	a.transfers.partial.Load()
+	if state != nil && bytes.Compare(a.transfers.partial.GetRegion().GetEnd(), state.Region.End) > 0 {
+		a.transfers.partial.Discard() // its source is running again, and may replace the rows of the pieces
+	}
 	a.table.setSpan(a.regionID, a.getStoredRegion())
+	a.publishGeneration()
+	a.registerAbsorbedIDs()
 }
 
 func (a *actor) findOwnReplicaID(state *region.State) uint64 {
@@ -75,7 +83,7 @@ func (a *actor) getReplica(replicaID uint64) *replica.Replica {
 	case r != nil && r.ID > replicaID, replicaID <= a.destroyedID:
 		return nil
 	case r != nil:
-		a.destroyReplica() // a store has one replica of a region, so the region has removed this one
+		a.destroyReplica(r.ID) // a store has one replica of a region, so the region has removed this one
 	}
 	a.startReplica(raftlog.New(a.disk, a.regionID, &format.LogState{ReplicaId: replicaID}), nil)
 	return a.replica
@@ -115,16 +123,15 @@ func (a *actor) syncEngine() {
 
 func (a *actor) observeRemoval(replicaID uint64) {
 	if r := a.replica; r != nil && r.ID == replicaID {
-		if a.isStatusChanged = true; r.ObserveRemoval() {
-			a.destroyReplica()
+		a.isStatusChanged = true
+		if r.ObserveRemoval() && !a.isAwaitedByTarget() {
+			a.destroyReplica(r.ID)
 		}
 	}
 }
 
-// destroyReplica deletes a replica that its region has removed. That is durable before the keys or the region can get
-// another.
-func (a *actor) destroyReplica() {
-	r := a.replica
+// stopReplica ends all that the replica does besides Raft.
+func (a *actor) stopReplica() {
 	a.publishRole(false, nil)
 	a.stopLeading()
 	a.closeTransfers()
@@ -133,15 +140,29 @@ func (a *actor) destroyReplica() {
 	if a.regionID == wire.SystemRegionID {
 		a.table.OracleServer.SetRole(oracle.Role{})
 	}
+}
+
+// destroyReplica deletes a replica that its region has removed, and refuses the replica ids up to destroyedID. That is durable
+// before the keys or the region can get another replica.
+func (a *actor) destroyReplica(destroyedID uint64) {
+	r, source := a.replica, a.source
+	a.stopReplica()
+	if source != nil {
+		a.deleteSource(source.Region.Start)
+	}
 	if r.State != nil {
 		a.deleteRegionData(r.State.Region)
 		log := keys.GetLogSpan(a.regionID)
 		a.disk.DeleteRange(log.Start, log.End)
 	}
-	a.disk.Put(keys.GetLogState(a.regionID), &format.LogState{ReplicaId: r.ID, IsDestroyed: true})
+	a.disk.Put(keys.GetLogState(a.regionID), &format.LogState{ReplicaId: destroyedID, IsDestroyed: true})
 	r.Close()
-	a.replica, a.destroyedID, a.isStatusChanged = nil, r.ID, true
+	a.replica, a.destroyedID, a.isStatusChanged = nil, destroyedID, true
+	a.retireIfAbsorbed()
 	if a.syncEngine(); r.State != nil {
 		a.table.setSpan(a.regionID, nil)
+	}
+	if source != nil {
+		a.table.setSpan(source.Region.Id, nil)
 	}
 }

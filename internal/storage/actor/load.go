@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/placement"
@@ -20,8 +19,6 @@ const (
 	maxUtilization = 0.6
 	// A region is small below Tuning.MaxBucketBytes divided by smallRegionDivisor.
 	smallRegionDivisor = 8
-	// recordKeyCount is the number of keys at which requests are recorded.
-	recordKeyCount = 256
 	// maxRecordRate is the number of records per second that take a third of a leader's core.
 	maxRecordRate = 6000
 )
@@ -39,7 +36,7 @@ func (a *actor) checkLoad() {
 	switch l := a.leader; {
 	case l == nil || dividingKey == nil && hotSpan == nil || t.countSmallReplicas() >= t.Tuning.MaxSmallReplicaCount:
 	case dividingKey != nil:
-		l.startSplit(wire.Requester{}, [][]byte{dividingKey})
+		l.splitAutomatically([][]byte{dividingKey})
 	default:
 		l.splitColdRows(*hotSpan, t.Clock.GetTimestampBefore(duration))
 	}
@@ -70,8 +67,8 @@ func (t *Table) countSmallReplicas() (count int) {
 }
 
 // splitColdRows makes the keys of hotSpan cheap to move. It splits off the rows on either side that
-// existed at timestamp, unless they would be a small region. Regions never merge, so this bounds their
-// number by the data. Later rows do not count, which leaves a stream of inserts the whole gap that it fills.
+// existed at timestamp, unless they would be a small region. This bounds the number of
+// regions by the data. Later rows do not count, which leaves a stream of inserts the whole gap that it fills.
 func (l *leader) splitColdRows(hotSpan kv.Span, timestamp kv.Timestamp) {
 	m, minBytes, span := &l.sizing, l.getSmallRegionBytes(), l.state.Region.GetSpan()
 	if l.isSmall() || l.replica.HasOperation() || l.state.Applied.WrittenByteCount < m.nextColdScanByteCount {
@@ -96,7 +93,7 @@ func (l *leader) splitColdRows(hotSpan kv.Span, timestamp kv.Timestamp) {
 		if len(keys) == 0 {
 			m.nextColdScanByteCount = l.state.Applied.WrittenByteCount + l.state.GetByteCount()/rescanDivisor
 		}
-		l.startSplit(wire.Requester{}, keys)
+		l.splitAutomatically(keys)
 	})
 }
 
@@ -139,23 +136,19 @@ func (l *leader) splitRecords() {
 		return
 	}
 	keys := listRecordSplitKeys(span)
-	// Powers of two keep the earlier boundaries useful.
-	stride := recordKeyCount
-	if storeCount := l.table.GetClusterInfo().CountActiveStores(); storeCount >= placement.MinSpreadStoreCount {
-		stride = max(1, recordKeyCount>>bits.Len(uint(storeCount*3/4-1)))
-	}
+	stride := placement.GetRecordStride(l.table.GetClusterInfo().CountActiveStores())
 	if duration := l.now - l.recordCountTime; duration >= maintenanceInterval/2 {
 		rate := float64(l.state.Load.TakeRecordCount()) / duration.Seconds()
 		if l.recordCountTime = l.now; rate > maxRecordRate {
 			stride = min(stride, max(1, 1<<bits.Len(uint(len(keys)))>>bits.Len(uint(rate/maxRecordRate))))
 		}
 	}
-	l.startSplit(wire.Requester{}, slices.DeleteFunc(keys, func(key []byte) bool { return int(key[1])%stride != 0 }))
+	l.splitAutomatically(slices.DeleteFunc(keys, func(key []byte) bool { return int(key[1])%stride != 0 }))
 }
 
 // listRecordSplitKeys returns the keys at which the request records of span can be divided.
 func listRecordSplitKeys(span kv.Span) (keys [][]byte) {
-	for index := 1; index < recordKeyCount; index++ {
+	for index := 1; index < placement.RecordKeyCount; index++ {
 		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) && !bytes.Equal(key, span.Start) {
 			keys = append(keys, key)
 		}

@@ -112,11 +112,12 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		RegionID: a.regionID, ReplicaID: r.ID, IsLeaderless: !isLeading && r.LeaderPeer == nil,
 		NeedsAudit: isRemoved || a.now < a.maintenance.auditUntil || r.IsLeader() && !r.HasRespondingQuorum(),
 	}
+	status.StoredRegion = a.getStoredRegion()
 	if r.State == nil || isRemoved {
 		return status
 	}
 	status.IsSmall = a.isSmall()
-	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount()}
+	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), HasManualStart: r.State.HasManualStart}
 	status.Report.IsPinned, status.Report.IsLeaderPin = describePin(r.State, a.table.Host.WallClock())
 	if l != nil {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
@@ -124,13 +125,13 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 	if l != nil && l.system == nil {
 		watermark, hold := l.computeWatermark()
 		status.Watermark, status.SettledWatermark = l.state.LimitWatermark(watermark)
-		status.Hold = hold
+		status.Hold, status.AbsorbedIDs = hold, r.State.AbsorbedIDs
 	}
 	if isLeading {
 		report := status.Report
 		report.LeaderStoreId, report.WritesPerSecond = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond)
-		report.IsChanging = r.HasOperation() || l.split != nil || !r.IsRemovalSettled()
-		report.LaggingStoreIds = r.ListLaggingVoters()
+		report.IsChanging = r.HasOperation() || l.isResizing() || !r.IsRemovalSettled()
+		report.LaggingStoreIds, report.HasLegacyRequests = r.ListLaggingVoters(), l.hasLegacyRequests()
 		if len(r.State.Buckets) >= minMiddleKeyBucketCount {
 			report.MiddleKey = r.State.FindMiddleBucketKey()
 		}
@@ -155,8 +156,8 @@ func (l *leader) computeWatermark() (_ region.Watermark, hold *wire.FrontierHold
 		hold = &wire.FrontierHold{Reason: wire.FrontierHold_NO_QUORUM, Bound: min(l.closed.GetConfirmed(), lowerBound), RegionId: l.regionID}
 	case isInDoubt && lowerBound < oldBound:
 		hold = &wire.FrontierHold{Reason: wire.FrontierHold_LOCK, Bound: lowerBound, RegionId: l.regionID, TransactionId: wire.NewTransactionID(id)}
-	case l.split != nil && l.split.blocks(l.split.leavingSpan, oldBound):
-		hold = &wire.FrontierHold{Reason: wire.FrontierHold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
+	case l.leaving.blocks(kv.KeySpace, oldBound):
+		hold = &wire.FrontierHold{Reason: l.leaving.reason, Bound: l.leaving.lowerBound, RegionId: l.regionID}
 	}
 	minSnapshot, recentBound := l.transactions.GetRecentLowerBound()
 	return region.Watermark{Timestamp: min(watermark, lowerBound), PartialTimestamp: min(watermark, recentBound), MinSnapshot: minSnapshot}, hold

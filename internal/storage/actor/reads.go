@@ -25,7 +25,7 @@ const (
 	maxChangesBytes = 8 << 20
 )
 
-// pendingRead is a request that may have to wait for a confirmation, a lock or a split.
+// pendingRead is a request that may have to wait for a confirmation, a lock, a split or a merge.
 type pendingRead struct {
 	to wire.Requester
 	// attempt answers the request, or registers the result of leader.suspendRead.
@@ -183,7 +183,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 		} else {
 			blocker, isLocked = l.transactions.ClipRead(&clipped, timestamp)
 		}
-		isLeaving := !isLocked && l.split.blocks(clipped.Span, timestamp)
+		isLeaving := !isLocked && l.leaving.blocks(clipped.Span, timestamp)
 		switch {
 		case !isLocked && !isLeaving:
 			ranges = append(ranges, clipped)
@@ -193,7 +193,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 			blocker.Await(l.suspendRead(read))
 			return
 		default:
-			l.split.waiters = append(l.split.waiters, l.suspendRead(read))
+			l.leaving.waiters = append(l.leaving.waiters, l.suspendRead(read))
 			return
 		}
 		break
@@ -269,9 +269,9 @@ func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey
 	isCertain := len(commits) > 0 && span.IsPoint() && request.From+1 == request.To
 	if reply.IsReset = !isCertain && (!isWithinLimit || !l.state.History.IsComplete(request.From)); !isCertain {
 		canWait := request.CanWait && (read.deadline == 0 || l.now < read.deadline)
-		if l.split.blocks(span, request.To) {
+		if l.leaving.blocks(span, request.To) {
 			if canWait {
-				l.split.waiters = append(l.split.waiters, l.suspendRead(read))
+				l.leaving.waiters = append(l.leaving.waiters, l.suspendRead(read))
 				return awaitedKey
 			}
 			reply.LockedSpans = kv.PackedSpans(nil).Append(span)
@@ -328,12 +328,18 @@ func (l *leader) receiveReadRequests(to wire.Requester, request *wire.ReadReques
 			return
 		}
 		switch blocker, isLocked := l.transactions.FindRecordLock(request.Timestamp); {
-		case !bytes.Equal(l.state.Region.End, request.End) || l.split != nil:
-			l.finishRead(read, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split", l.regionID).ToMessage())
+		case !bytes.Equal(l.state.Region.End, request.End) || l.isResizing():
+			l.finishRead(read, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split or merged", l.regionID).ToMessage())
 		case isLocked:
 			blocker.Await(l.suspendRead(read))
 		default:
 			span, floors, maxLegacyMillis := l.state.Region.GetSpan(), l.state.Floors, l.state.Applied.MaxLegacyRequestMillis
+			if len(request.LimitKey) > 0 {
+				span = span.Intersect(kv.Span{Start: request.MinKey, End: request.LimitKey})
+			}
+			if !l.checkSpan(read, span) {
+				return
+			}
 			l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
 				page := &wire.Requests{FloorMillis: floors.GetRequestMillis(), UnrecordedMillis: floors.GetUnrecordedRequestMillis()}
 				return &wire.Message{Body: &wire.Message_Requests{Requests: page}}, region.ReadRequests(reader, span, request, maxLegacyMillis, maxEntryBytes, page)

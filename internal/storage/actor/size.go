@@ -40,7 +40,7 @@ func (t *Table) getMaxRegionBytes() uint64 {
 	if !t.hasResumableSnapshots() {
 		return t.Tuning.MaxBucketBytes
 	}
-	return max(t.Tuning.MaxBucketBytes, min(t.Tuning.MaxRegionBytes, cmp.Or(t.placementRegionBytes.Load(), t.Tuning.MaxRegionBytes)))
+	return t.Tuning.Placement.GetSplitBytes(cmp.Or(t.placementRegionBytes.Load(), t.Tuning.MaxRegionBytes))
 }
 
 // SetPlacementRegionBytes takes wire.ReportAck.MaxRegionBytes.
@@ -72,7 +72,7 @@ func (l *leader) splitBySize() bool {
 	case byteCount/maxSplitDelayFactor < limit && l.replica.HasLiveLaggingFollower():
 	case l.now >= s.nextSplitTime || writtenByteCount >= s.nextSplitByteCount:
 		s.nextSplitTime, s.nextSplitByteCount = l.now+splitRetryInterval, writtenByteCount+limit/rescanDivisor
-		l.startSplit(wire.Requester{}, [][]byte{key})
+		l.splitAutomatically([][]byte{key})
 	}
 	return key != nil
 }
@@ -141,10 +141,10 @@ func measureSpan(reader engine.Reader, span kv.Span) (size mvcc.Size, err error)
 }
 
 // startLongScan runs scan, and then calls onDone if the leader is still the same. It reports false, and does neither, if the region
-// is splitting or the store is scanning already.
+// is splitting or merging, or the store is scanning already.
 func (l *leader) startLongScan(scan func(engine.Reader) error, onDone func()) bool {
 	t := l.table
-	if l.split != nil || !t.isMeasuring.CompareAndSwap(false, true) {
+	if l.isResizing() || !t.isMeasuring.CompareAndSwap(false, true) {
 		return false
 	}
 	reader := l.disk.Flush()

@@ -165,7 +165,8 @@ func (a *actor) startIncomingTransfer(from *peer.Peer, first *wire.SnapshotChunk
 	if !a.transfers.partial.CanResume(first) {
 		a.abandonResumableSnapshot()
 	}
-	if overlappingID := a.table.claimSpan(first.Region, a.getStoredRegion() != nil); overlappingID != 0 {
+	overlappingID := a.table.claimSpan(first.Region, a.getStoredRegion() != nil)
+	if overlappingID != 0 && !a.takeSourceOfSnapshot(overlappingID, first.Region) {
 		other := a.table.getActor(overlappingID) // it has yet to apply a split, or was removed without hearing of it
 		other.Post(other.requestAudit, true)
 		return
@@ -224,6 +225,8 @@ func (a *actor) InstallSnapshot(term, vote uint64) {
 	a.resetMaintenance()
 	r.SetState(raftlog.New(a.disk, a.regionID, logState), region.Load(a.disk, a.regionID))
 	a.table.setSpan(a.regionID, r.State.Region)
+	a.deleteSkippedSource()
+	a.registerAbsorbedIDs()
 	if receiver.Resumption != nil { // the sweep queue of the state may not describe the rows of a later sender
 		r.State.QueueSweep(r.State.Region.GetSpan())
 	}

@@ -20,30 +20,61 @@ const (
 	splitStepInterval = time.Second
 )
 
-// pendingSplit acts like a lock on the keys that leave the region. Once the split is proposed, a follower may apply it
-// first and commit in the new regions, unknown to this leader; so reads of those keys wait from then on.
+// pendingSplit acts like a lock on the keys that leave the region.
 type pendingSplit struct {
 	to            wire.Requester
 	keys          [][]byte
 	isPartial     bool // the request had more keys
+	isManual      bool
+	generation    uint64 // of the region with leavingSpan
 	retained      *format.RetainedOutcomes
 	leavingSpan   kv.Span
 	firstRegionID uint64 // 0 until allocated
 	isProposed    bool
-	lowerBound    kv.Timestamp
 	deadline      time.Duration
-	waiters       []func()
 }
 
-// blocks reports whether span may have commits at or below timestamp elsewhere. s may be nil.
-func (s *pendingSplit) blocks(span kv.Span, timestamp kv.Timestamp) bool {
-	return s != nil && s.isProposed && s.lowerBound < timestamp && s.leavingSpan.Overlaps(span)
+// leavingKeys are those of a proposed split or freeze. Another replica may apply that first, and another region then commits
+// there, unknown to this leader. So reads of these keys wait.
+type leavingKeys struct {
+	span       kv.Span
+	lowerBound kv.Timestamp // below the commits of the other region
+	reason     wire.FrontierHold_Reason
+	waiters    []func()
 }
 
-func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
+// blocks reports whether span may have commits at or below timestamp elsewhere. k may be nil.
+func (k *leavingKeys) blocks(span kv.Span, timestamp kv.Timestamp) bool {
+	return k != nil && k.lowerBound < timestamp && k.span.Overlaps(span)
+}
+
+// releaseLeavingKeys resumes the transactions and the reads that have waited for a split or a merge.
+func (l *leader) releaseLeavingKeys() {
+	leaving := l.leaving
+	l.leaving, l.isStatusChanged = nil, true
+	l.transactions.EndSplit()
+	if leaving != nil {
+		l.postIfLeading(func() {
+			for _, resume := range leaving.waiters {
+				resume()
+			}
+		})
+	}
+}
+
+// isResizing reports whether the leader is splitting its region, or merging it into another.
+func (l *leader) isResizing() bool { return l.split != nil || l.merge != nil }
+
+func (l *leader) splitAutomatically(keys [][]byte) { l.startSplit(wire.Requester{}, keys, false) }
+
+func (l *leader) startSplit(to wire.Requester, keys [][]byte, isManual bool) {
 	span := l.state.Region.GetSpan()
+	isManual = isManual && l.table.hasMerges() // a replica of an earlier release would not record it
 	if len(keys) > 0 && bytes.Equal(keys[0], span.Start) {
 		keys = keys[1:]
+		if isManual && !l.state.HasManualStart {
+			l.proposeCollect(&format.Collect{SetsManualStart: true}, func(*wire.Failure) { l.isStatusChanged = true })
+		}
 	}
 	if failure := l.checkSplitKeys(keys); failure != nil || len(keys) == 0 {
 		l.Reply(to, wire.NewDone(0, failure))
@@ -52,7 +83,7 @@ func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
 	retained := l.state.DescribeRetainedOutcomes(l.table.GetWatermark, l.table.GetSettledWatermark)
 	stepKeys := l.state.LimitSplitKeys(keys, retained) // the requester repeats the others
 	split := &pendingSplit{
-		to: to, keys: stepKeys, retained: retained, isPartial: len(stepKeys) < len(keys),
+		to: to, keys: stepKeys, retained: retained, isPartial: len(stepKeys) < len(keys), isManual: isManual, generation: l.state.Region.Generation,
 		deadline: l.now + splitAllocationTimeout, leavingSpan: kv.Span{Start: stepKeys[0], End: span.End},
 	}
 	l.split = split
@@ -83,8 +114,8 @@ func (l *leader) checkSplitKeys(keys [][]byte) *wire.Failure {
 		previous = key
 	}
 	// A learner would have to be copied into every part, from a snapshot that predates them. A resumable snapshot would start again.
-	if len(keys) > 0 && (l.split != nil || l.now < l.nextSplitTime || l.replica.HasOperation() || l.findRetainedLogIndex() != 0) {
-		return wire.NewFailure(wire.Failure_CONFLICT, "region %d is already splitting or moving", l.regionID)
+	if len(keys) > 0 && (l.isResizing() || l.now < l.nextSplitTime || l.replica.HasOperation() || l.findRetainedLogIndex() != 0) {
+		return wire.NewFailure(wire.Failure_CONFLICT, "region %d is already splitting, merging or moving", l.regionID)
 	}
 	return nil
 }
@@ -98,10 +129,10 @@ func (l *leader) advanceSplit() {
 	if l.proposalTime = 0; !l.transactions.IsReadyForSplit() { // the resolves that it waits for are urgent now
 		return
 	}
-	split.isProposed, split.lowerBound = true, l.table.Clock.GetTimestamp()
-	l.hasSplitTimedOut = false
-	body := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
-	body.RetainedOutcomes = split.retained
+	split.isProposed, l.hasSplitTimedOut = true, false
+	l.leaving = &leavingKeys{span: split.leavingSpan, lowerBound: l.table.Clock.GetTimestamp(), reason: wire.FrontierHold_SPLIT}
+	body := &format.Split{Generation: split.generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
+	body.RetainedOutcomes, body.IsManual = split.retained, split.isManual
 	command := &format.Command{Body: &format.Command_Split{Split: body}}
 	if l.transactions.HasLeavingLocks() {
 		command.Body = &format.Command_SplitWithPrepares{SplitWithPrepares: body}
@@ -125,7 +156,6 @@ func (l *leader) tickSplit() {
 }
 
 func (l *leader) endSplit(failure *wire.Failure) {
-	waiters := l.split.waiters
 	if failure == nil && l.split.isPartial {
 		l.nextSplitTime = l.now + splitStepInterval
 	}
@@ -133,13 +163,8 @@ func (l *leader) endSplit(failure *wire.Failure) {
 		l.sizing.nextSplitTime = 0
 	}
 	l.Reply(l.split.to, wire.NewDone(0, failure))
-	l.split, l.isStatusChanged = nil, true
-	l.transactions.EndSplit()
-	l.postIfLeading(func() {
-		for _, resume := range waiters {
-			resume()
-		}
-	})
+	l.split = nil
+	l.releaseLeavingKeys()
 }
 
 // finishSplit follows the checkpoint of an entry that has split the region.

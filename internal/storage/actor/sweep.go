@@ -47,7 +47,7 @@ func (a *actor) advanceSweep() {
 	span, isPending := state.GetNextSweep()
 	switch {
 	case m.sweep != nil && m.sweep.isReading:
-	case !isPending:
+	case !isPending || state.Freeze != nil: // the rows of a frozen region may belong to its target already
 		a.endSweep()
 	case m.sweep != nil || a.table.isSweeping.CompareAndSwap(false, true):
 		m.sweep = cmp.Or(m.sweep, &sweep{})

@@ -3,6 +3,7 @@
 package actor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -44,12 +45,15 @@ type Table struct {
 	placementRegionBytes    atomic.Uint64
 	historyByteCount        atomic.Int64
 	// maxRequestMillis is about the latest time of a request that any region of the store has recorded: the clients' clock.
-	maxRequestMillis atomic.Uint64
-	isClosed         atomic.Bool
+	maxRequestMillis  atomic.Uint64
+	isClosed          atomic.Bool
+	hasAbsorbedActors atomic.Bool // in all
 
 	mutex      sync.RWMutex
 	byRegionID map[uint64]*actor
-	all        []*actor // only grows
+	all        []*actor // replaced when it loses the actors of absorbed regions
+	// absorbers holds the last local actor that was seen to have absorbed each region.
+	absorbers map[uint64]*actor
 	// spans holds the keys that each region has in the engine, or is about to. They never overlap.
 	spans map[uint64]kv.Span
 
@@ -60,7 +64,7 @@ type Table struct {
 
 // NewTable returns an empty Table. Load follows.
 func NewTable(environment *Environment) *Table {
-	t := &Table{Environment: environment, byRegionID: map[uint64]*actor{}, spans: map[uint64]kv.Span{}, timers: map[int64][]*actor{}}
+	t := &Table{Environment: environment, byRegionID: map[uint64]*actor{}, absorbers: map[uint64]*actor{}, spans: map[uint64]kv.Span{}, timers: map[int64][]*actor{}}
 	t.snapshotLimits = snapshot.Limits{ChunkBytes: t.Tuning.SnapshotChunkBytes, BytesPerSecond: t.Tuning.SnapshotBytesPerSecond, PieceBytes: t.Tuning.SnapshotPieceBytes}
 	t.lastTick = getTick(t.Host.Now())
 	t.elections.addTokens(electionBurst)
@@ -86,6 +90,9 @@ func (t *Table) Load(records map[uint64][]*format.LogRecord) {
 	slices.Sort(regionIDs)
 	for _, regionID := range slices.Compact(regionIDs) {
 		t.getActor(regionID).load(records[regionID])
+	}
+	for _, a := range t.listActors() {
+		a.resumeSourceDeletion()
 	}
 }
 
@@ -139,6 +146,9 @@ func (t *Table) ListReplicas() []*system.ReplicaStatus {
 // ReceiveRequest passes a message to its region. It fails the request, and reports false, if the store has never had that.
 func (t *Table) ReceiveRequest(regionID uint64, to wire.Requester, message *wire.Message) bool {
 	a := t.findActor(regionID)
+	if message.GetQueryTransaction() != nil || message.GetMergeStep() != nil {
+		a = cmp.Or(t.findAbsorber(regionID), a)
+	}
 	if a != nil {
 		a.mailbox.PostUnlessFull(event{to: to, message: message}, maxMailboxLength)
 	} else {
@@ -162,14 +172,24 @@ func (t *Table) ReceivePeerBatch(from *peer.Peer, batch *wire.PeerBatch) {
 		a := t.getActor(ack.RegionId)
 		a.Post(func() { a.receiveSnapshotAck(ack) }, true)
 	}
+	for _, attempt := range batch.FrozenAttempts {
+		if a := t.findActor(attempt.GetSourceId()); a != nil {
+			a.Post(func() { a.receiveFreezeAck(from.StoreID, format.NewMergeAttempt(attempt)) }, true)
+		}
+	}
 	t.receiveLeaderChecks(from, batch)
 }
 
-// ReceiveRemovalNotice destroys the replicas that their regions have removed.
+// ReceiveRemovalNotice destroys the replicas that their regions have removed, and those of absorbed regions.
 func (t *Table) ReceiveRemovalNotice(notice *wire.RemovalNotice) {
 	for _, name := range notice.GetReplicas() {
 		if a := t.findActor(name.RegionId); a != nil {
 			a.Post(func() { a.observeRemoval(name.ReplicaId) }, true)
+		}
+	}
+	for _, regionID := range notice.GetAbsorbedRegionIds() {
+		if a := t.findActor(regionID); a != nil {
+			a.Post(a.observeAbsorption, true)
 		}
 	}
 }
@@ -309,6 +329,9 @@ func (t *Table) schedule(a *actor, deadline time.Duration) {
 func (t *Table) Tick(now time.Duration) {
 	if !t.elections.isFull() {
 		t.electionRefill.Wake()
+	}
+	if t.hasAbsorbedActors.Swap(false) {
+		t.removeAbsorbedActors()
 	}
 	t.timerMutex.Lock()
 	defer t.timerMutex.Unlock()

@@ -151,3 +151,13 @@ func (s *Span) ToKV() kv.Span { return kv.Span{Start: s.GetStart(), End: s.GetEn
 
 // GetByteCount estimates the size of the bucket.
 func (b *Bucket) GetByteCount() uint64 { return b.MeasuredByteCount + b.UnmeasuredByteCount }
+
+// NewMergeAttempt converts an attempt to its stored form.
+func NewMergeAttempt(a *wire.MergeAttempt) *MergeAttempt {
+	return &MergeAttempt{TargetId: a.GetTargetId(), TargetGeneration: a.GetTargetGeneration(), SourceId: a.GetSourceId()}
+}
+
+// ToWire converts the attempt.
+func (a *MergeAttempt) ToWire() *wire.MergeAttempt {
+	return &wire.MergeAttempt{TargetId: a.GetTargetId(), TargetGeneration: a.GetTargetGeneration(), SourceId: a.GetSourceId()}
+}

@@ -827,6 +827,8 @@ type RegionState struct {
 	SweepQueue                 *SweepQueue    `protobuf:"bytes,6,opt,name=sweep_queue,json=sweepQueue,proto3" json:"sweep_queue,omitempty"`                      // not set by a release that kept it in memory
 	RetainedLogIndex           uint64         `protobuf:"varint,7,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"` // a resumable snapshot needs the entries above it; 0 without one
 	Buckets                    []*Bucket      `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`                                              // in key order; a release without buckets stored none
+	Freeze                     *Freeze        `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`                                                // set while the region is frozen
+	HasManualStart             bool           `protobuf:"varint,10,opt,name=has_manual_start,json=hasManualStart,proto3" json:"has_manual_start,omitempty"`      // an operator has chosen its start key, so only an operator merges it
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -917,6 +919,65 @@ func (x *RegionState) GetBuckets() []*Bucket {
 	return nil
 }
 
+func (x *RegionState) GetFreeze() *Freeze {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
+}
+
+func (x *RegionState) GetHasManualStart() bool {
+	if x != nil {
+		return x.HasManualStart
+	}
+	return false
+}
+
+// AbsorbedRegions lists the regions that a region has absorbed, and those that they had.
+type AbsorbedRegions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionIds     []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"` // ascending
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsorbedRegions) Reset() {
+	*x = AbsorbedRegions{}
+	mi := &file_format_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsorbedRegions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsorbedRegions) ProtoMessage() {}
+
+func (x *AbsorbedRegions) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsorbedRegions.ProtoReflect.Descriptor instead.
+func (*AbsorbedRegions) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AbsorbedRegions) GetRegionIds() []uint64 {
+	if x != nil {
+		return x.RegionIds
+	}
+	return nil
+}
+
 // Bucket is a range of a region's keys that is measured and swept by itself. Its counts are estimates of bytes, and no
 // result of a command depends on them.
 type Bucket struct {
@@ -939,7 +1000,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1012,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1025,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{12}
+	return file_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bucket) GetStart() []byte {
@@ -1048,7 +1109,7 @@ type SweepQueue struct {
 
 func (x *SweepQueue) Reset() {
 	*x = SweepQueue{}
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1121,7 @@ func (x *SweepQueue) String() string {
 func (*SweepQueue) ProtoMessage() {}
 
 func (x *SweepQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1134,7 @@ func (x *SweepQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepQueue.ProtoReflect.Descriptor instead.
 func (*SweepQueue) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{13}
+	return file_format_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SweepQueue) GetSpans() []*Span {
@@ -1096,7 +1157,7 @@ type PartialSnapshot struct {
 
 func (x *PartialSnapshot) Reset() {
 	*x = PartialSnapshot{}
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1169,7 @@ func (x *PartialSnapshot) String() string {
 func (*PartialSnapshot) ProtoMessage() {}
 
 func (x *PartialSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1182,7 @@ func (x *PartialSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSnapshot.ProtoReflect.Descriptor instead.
 func (*PartialSnapshot) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{14}
+	return file_format_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartialSnapshot) GetRegion() *Region {
@@ -1162,7 +1223,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1235,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1248,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{15}
+	return file_format_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1217,7 +1278,7 @@ type SweepProgress struct {
 
 func (x *SweepProgress) Reset() {
 	*x = SweepProgress{}
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1290,7 @@ func (x *SweepProgress) String() string {
 func (*SweepProgress) ProtoMessage() {}
 
 func (x *SweepProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1303,7 @@ func (x *SweepProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepProgress.ProtoReflect.Descriptor instead.
 func (*SweepProgress) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{16}
+	return file_format_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SweepProgress) GetTimeMillis() uint64 {
@@ -1282,7 +1343,7 @@ type Floors struct {
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1355,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1368,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{17}
+	return file_format_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Floors) GetTransaction() uint64 {
@@ -1370,7 +1431,7 @@ type PinnedVoters struct {
 
 func (x *PinnedVoters) Reset() {
 	*x = PinnedVoters{}
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1443,7 @@ func (x *PinnedVoters) String() string {
 func (*PinnedVoters) ProtoMessage() {}
 
 func (x *PinnedVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1456,7 @@ func (x *PinnedVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedVoters.ProtoReflect.Descriptor instead.
 func (*PinnedVoters) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{18}
+	return file_format_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PinnedVoters) GetStoreIds() []uint64 {
@@ -1430,7 +1491,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1503,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1516,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{19}
+	return file_format_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -1525,6 +1586,10 @@ type Command struct {
 	//	*Command_Collect
 	//	*Command_System
 	//	*Command_SplitWithPrepares
+	//	*Command_Freeze
+	//	*Command_Thaw
+	//	*Command_Merge
+	//	*Command_AbortMerge
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1532,7 +1597,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1609,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1622,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{20}
+	return file_format_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -1630,6 +1695,42 @@ func (x *Command) GetSplitWithPrepares() *Split {
 	return nil
 }
 
+func (x *Command) GetFreeze() *Freeze {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Freeze); ok {
+			return x.Freeze
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetThaw() *MergeAttempt {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Thaw); ok {
+			return x.Thaw
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMerge() *Merge {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAbortMerge() *MergeAttempt {
+	if x != nil {
+		if x, ok := x.Body.(*Command_AbortMerge); ok {
+			return x.AbortMerge
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1662,6 +1763,24 @@ type Command_SplitWithPrepares struct {
 	SplitWithPrepares *Split `protobuf:"bytes,7,opt,name=split_with_prepares,json=splitWithPrepares,proto3,oneof"` // also divides the prepares among the parts
 }
 
+type Command_Freeze struct {
+	// In the log of the source of a merge:
+	Freeze *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3,oneof"`
+}
+
+type Command_Thaw struct {
+	Thaw *MergeAttempt `protobuf:"bytes,21,opt,name=thaw,proto3,oneof"`
+}
+
+type Command_Merge struct {
+	// In the log of its target:
+	Merge *Merge `protobuf:"bytes,22,opt,name=merge,proto3,oneof"`
+}
+
+type Command_AbortMerge struct {
+	AbortMerge *MergeAttempt `protobuf:"bytes,23,opt,name=abort_merge,json=abortMerge,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Body() {}
 
 func (*Command_Resolve) isCommand_Body() {}
@@ -1676,6 +1795,14 @@ func (*Command_System) isCommand_Body() {}
 
 func (*Command_SplitWithPrepares) isCommand_Body() {}
 
+func (*Command_Freeze) isCommand_Body() {}
+
+func (*Command_Thaw) isCommand_Body() {}
+
+func (*Command_Merge) isCommand_Body() {}
+
+func (*Command_AbortMerge) isCommand_Body() {}
+
 type TransactionID struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTimestamp uint64                 `protobuf:"varint,1,opt,name=snapshot_timestamp,json=snapshotTimestamp,proto3" json:"snapshot_timestamp,omitempty"`
@@ -1686,7 +1813,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1825,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1838,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{21}
+	return file_format_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransactionID) GetSnapshotTimestamp() uint64 {
@@ -1738,7 +1865,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1877,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1890,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{22}
+	return file_format_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Priority) GetTimestamp() uint64 {
@@ -1800,7 +1927,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1939,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1952,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{23}
+	return file_format_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Prepare) GetId() *TransactionID {
@@ -1909,7 +2036,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2048,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2061,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{24}
+	return file_format_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Participant) GetRegionId() uint64 {
@@ -1972,7 +2099,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2111,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2124,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestRecord) GetRoutingKey() []byte {
@@ -2054,7 +2181,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2193,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2206,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resolve) GetId() *TransactionID {
@@ -2118,7 +2245,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2257,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2270,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcomes) GetSnapshotTimestamps() []uint64 {
@@ -2198,7 +2325,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2337,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2350,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredRequest) GetCommitTimestamp() uint64 {
@@ -2247,13 +2374,14 @@ type Split struct {
 	FirstRegionId    uint64                 `protobuf:"varint,3,opt,name=first_region_id,json=firstRegionId,proto3" json:"first_region_id,omitempty"`
 	LeaderStoreId    uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`      // campaigns first in the new regions
 	RetainedOutcomes *RetainedOutcomes      `protobuf:"bytes,5,opt,name=retained_outcomes,json=retainedOutcomes,proto3" json:"retained_outcomes,omitempty"` // not set by a leader of an earlier release
+	IsManual         bool                   `protobuf:"varint,6,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`                        // the new regions get RegionState.has_manual_start
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2393,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2406,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -2316,6 +2444,188 @@ func (x *Split) GetRetainedOutcomes() *RetainedOutcomes {
 	return nil
 }
 
+func (x *Split) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
+}
+
+// MergeAttempt is a wire.MergeAttempt.
+type MergeAttempt struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TargetId         uint64                 `protobuf:"varint,1,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	TargetGeneration uint64                 `protobuf:"varint,2,opt,name=target_generation,json=targetGeneration,proto3" json:"target_generation,omitempty"`
+	SourceId         uint64                 `protobuf:"varint,3,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MergeAttempt) Reset() {
+	*x = MergeAttempt{}
+	mi := &file_format_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeAttempt) ProtoMessage() {}
+
+func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeAttempt.ProtoReflect.Descriptor instead.
+func (*MergeAttempt) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MergeAttempt) GetTargetId() uint64 {
+	if x != nil {
+		return x.TargetId
+	}
+	return 0
+}
+
+func (x *MergeAttempt) GetTargetGeneration() uint64 {
+	if x != nil {
+		return x.TargetGeneration
+	}
+	return 0
+}
+
+func (x *MergeAttempt) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+// Freeze keeps the keys, floors and outcomes of a region as they are, until a thaw of the same attempt.
+type Freeze struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Attempt          *MergeAttempt          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	SourceGeneration uint64                 `protobuf:"varint,2,opt,name=source_generation,json=sourceGeneration,proto3" json:"source_generation,omitempty"` // at which the leader has compared the two descriptors
+	IsManual         bool                   `protobuf:"varint,3,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`                         // overrides RegionState.has_manual_start
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Freeze) Reset() {
+	*x = Freeze{}
+	mi := &file_format_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freeze) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freeze) ProtoMessage() {}
+
+func (x *Freeze) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
+func (*Freeze) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Freeze) GetAttempt() *MergeAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Freeze) GetSourceGeneration() uint64 {
+	if x != nil {
+		return x.SourceGeneration
+	}
+	return 0
+}
+
+func (x *Freeze) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
+}
+
+// Merge makes each replica absorb the frozen replica of the source on its store.
+type Merge struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Attempt              *MergeAttempt          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	MaxJoinedBucketBytes uint64                 `protobuf:"varint,2,opt,name=max_joined_bucket_bytes,json=maxJoinedBucketBytes,proto3" json:"max_joined_bucket_bytes,omitempty"` // up to which the two buckets at the boundary become one
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_format_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Merge) GetAttempt() *MergeAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Merge) GetMaxJoinedBucketBytes() uint64 {
+	if x != nil {
+		return x.MaxJoinedBucketBytes
+	}
+	return 0
+}
+
 // RetainedOutcomes covers the commits that some participant may not have resolved, as far as the leader knows.
 type RetainedOutcomes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2329,7 +2639,7 @@ type RetainedOutcomes struct {
 
 func (x *RetainedOutcomes) Reset() {
 	*x = RetainedOutcomes{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2651,7 @@ func (x *RetainedOutcomes) String() string {
 func (*RetainedOutcomes) ProtoMessage() {}
 
 func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2664,7 @@ func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutcomes.ProtoReflect.Descriptor instead.
 func (*RetainedOutcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetainedOutcomes) GetTransactionFloor() uint64 {
@@ -2392,13 +2702,14 @@ type Collect struct {
 	SweepSpans        []*Span                `protobuf:"bytes,11,rep,name=sweep_spans,json=sweepSpans,proto3" json:"sweep_spans,omitempty"`                              // with sweep; none stands for the whole region
 	RepeatsSweep      bool                   `protobuf:"varint,12,opt,name=repeats_sweep,json=repeatsSweep,proto3" json:"repeats_sweep,omitempty"`                       // with sweep: a backup or an export keeps garbage in those spans, so they stay due
 	BucketMeasurement *BucketMeasurement     `protobuf:"bytes,13,opt,name=bucket_measurement,json=bucketMeasurement,proto3" json:"bucket_measurement,omitempty"`
+	SetsManualStart   bool                   `protobuf:"varint,20,opt,name=sets_manual_start,json=setsManualStart,proto3" json:"sets_manual_start,omitempty"` // see RegionState
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2721,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2734,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -2503,6 +2814,13 @@ func (x *Collect) GetBucketMeasurement() *BucketMeasurement {
 	return nil
 }
 
+func (x *Collect) GetSetsManualStart() bool {
+	if x != nil {
+		return x.SetsManualStart
+	}
+	return false
+}
+
 // BucketMeasurement has no effect unless span is that of a bucket.
 type BucketMeasurement struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2516,7 +2834,7 @@ type BucketMeasurement struct {
 
 func (x *BucketMeasurement) Reset() {
 	*x = BucketMeasurement{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2846,7 @@ func (x *BucketMeasurement) String() string {
 func (*BucketMeasurement) ProtoMessage() {}
 
 func (x *BucketMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2859,7 @@ func (x *BucketMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketMeasurement.ProtoReflect.Descriptor instead.
 func (*BucketMeasurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BucketMeasurement) GetSpan() *Span {
@@ -2583,7 +2901,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2913,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2926,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -2655,7 +2973,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2985,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2998,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -2861,7 +3179,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3191,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3204,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -2917,7 +3235,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3247,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3260,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2992,7 +3310,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3322,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3335,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{37}
+	return file_format_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -3069,7 +3387,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3399,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3412,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{38}
+	return file_format_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -3203,7 +3521,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3533,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3546,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{39}
+	return file_format_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -3332,7 +3650,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3662,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3675,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{40}
+	return file_format_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -3389,7 +3707,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3719,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3732,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{41}
+	return file_format_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -3476,7 +3794,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3806,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3819,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{42}
+	return file_format_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -3527,7 +3845,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3857,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3870,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{43}
+	return file_format_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -3573,7 +3891,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3903,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3916,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{44}
+	return file_format_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -3695,7 +4013,7 @@ const file_format_proto_rawDesc = "" +
 	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\x12,\n" +
 	"\x12max_request_millis\x18\x04 \x01(\x04R\x10maxRequestMillis\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x129\n" +
-	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xc4\x03\n" +
+	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\x9e\x04\n" +
 	"\vRegionState\x12.\n" +
 	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12.\n" +
 	"\x06floors\x18\x02 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12.\n" +
@@ -3705,7 +4023,13 @@ const file_format_proto_rawDesc = "" +
 	"\vsweep_queue\x18\x06 \x01(\v2\x1a.readset.format.SweepQueueR\n" +
 	"sweepQueue\x12,\n" +
 	"\x12retained_log_index\x18\a \x01(\x04R\x10retainedLogIndex\x120\n" +
-	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\"\x91\x03\n" +
+	"\abuckets\x18\b \x03(\v2\x16.readset.format.BucketR\abuckets\x12.\n" +
+	"\x06freeze\x18\t \x01(\v2\x16.readset.format.FreezeR\x06freeze\x12(\n" +
+	"\x10has_manual_start\x18\n" +
+	" \x01(\bR\x0ehasManualStart\"0\n" +
+	"\x0fAbsorbedRegions\x12\x1d\n" +
+	"\n" +
+	"region_ids\x18\x01 \x03(\x04R\tregionIds\"\x91\x03\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12.\n" +
 	"\x13measured_byte_count\x18\x02 \x01(\x04R\x11measuredByteCount\x122\n" +
@@ -3756,7 +4080,7 @@ const file_format_proto_rawDesc = "" +
 	"\rlegacy_refuse\x18\x04 \x01(\v2\x1c.readset.format.LegacyRefuseR\flegacyRefuse\x128\n" +
 	"\flegacy_split\x18\x05 \x01(\v2\x15.readset.format.SplitR\vlegacySplit\x12>\n" +
 	"\x0elegacy_collect\x18\x06 \x01(\v2\x17.readset.format.CollectR\rlegacyCollect\x12A\n" +
-	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\x99\x03\n" +
+	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\xef\x04\n" +
 	"\aCommand\x123\n" +
 	"\aprepare\x18\x01 \x01(\v2\x17.readset.format.PrepareH\x00R\aprepare\x123\n" +
 	"\aresolve\x18\x02 \x01(\v2\x17.readset.format.ResolveH\x00R\aresolve\x127\n" +
@@ -3764,7 +4088,12 @@ const file_format_proto_rawDesc = "" +
 	"\x05split\x18\x04 \x01(\v2\x15.readset.format.SplitH\x00R\x05split\x123\n" +
 	"\acollect\x18\x05 \x01(\v2\x17.readset.format.CollectH\x00R\acollect\x126\n" +
 	"\x06system\x18\x06 \x01(\v2\x1c.readset.format.SystemChangeH\x00R\x06system\x12G\n" +
-	"\x13split_with_prepares\x18\a \x01(\v2\x15.readset.format.SplitH\x00R\x11splitWithPreparesB\x06\n" +
+	"\x13split_with_prepares\x18\a \x01(\v2\x15.readset.format.SplitH\x00R\x11splitWithPrepares\x120\n" +
+	"\x06freeze\x18\x14 \x01(\v2\x16.readset.format.FreezeH\x00R\x06freeze\x122\n" +
+	"\x04thaw\x18\x15 \x01(\v2\x1c.readset.format.MergeAttemptH\x00R\x04thaw\x12-\n" +
+	"\x05merge\x18\x16 \x01(\v2\x15.readset.format.MergeH\x00R\x05merge\x12?\n" +
+	"\vabort_merge\x18\x17 \x01(\v2\x1c.readset.format.MergeAttemptH\x00R\n" +
+	"abortMergeB\x06\n" +
 	"\x04body\"T\n" +
 	"\rTransactionID\x12-\n" +
 	"\x12snapshot_timestamp\x18\x01 \x01(\x04R\x11snapshotTimestamp\x12\x14\n" +
@@ -3813,7 +4142,7 @@ const file_format_proto_rawDesc = "" +
 	"\fis_inherited\x18\x06 \x01(\bR\visInherited\"P\n" +
 	"\rStoredRequest\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xda\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xf7\x01\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3821,11 +4150,23 @@ const file_format_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_region_id\x18\x03 \x01(\x04R\rfirstRegionId\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12M\n" +
-	"\x11retained_outcomes\x18\x05 \x01(\v2 .readset.format.RetainedOutcomesR\x10retainedOutcomes\"\x88\x01\n" +
+	"\x11retained_outcomes\x18\x05 \x01(\v2 .readset.format.RetainedOutcomesR\x10retainedOutcomes\x12\x1b\n" +
+	"\tis_manual\x18\x06 \x01(\bR\bisManual\"u\n" +
+	"\fMergeAttempt\x12\x1b\n" +
+	"\ttarget_id\x18\x01 \x01(\x04R\btargetId\x12+\n" +
+	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\x12\x1b\n" +
+	"\tsource_id\x18\x03 \x01(\x04R\bsourceId\"\x8a\x01\n" +
+	"\x06Freeze\x126\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1c.readset.format.MergeAttemptR\aattempt\x12+\n" +
+	"\x11source_generation\x18\x02 \x01(\x04R\x10sourceGeneration\x12\x1b\n" +
+	"\tis_manual\x18\x03 \x01(\bR\bisManual\"v\n" +
+	"\x05Merge\x126\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1c.readset.format.MergeAttemptR\aattempt\x125\n" +
+	"\x17max_joined_bucket_bytes\x18\x02 \x01(\x04R\x14maxJoinedBucketBytes\"\x88\x01\n" +
 	"\x10RetainedOutcomes\x12+\n" +
 	"\x11transaction_floor\x18\x01 \x01(\x04R\x10transactionFloor\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12)\n" +
-	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\x91\x05\n" +
+	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\xbd\x05\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
@@ -3839,7 +4180,8 @@ const file_format_proto_rawDesc = "" +
 	"\vsweep_spans\x18\v \x03(\v2\x14.readset.format.SpanR\n" +
 	"sweepSpans\x12#\n" +
 	"\rrepeats_sweep\x18\f \x01(\bR\frepeatsSweep\x12P\n" +
-	"\x12bucket_measurement\x18\r \x01(\v2!.readset.format.BucketMeasurementR\x11bucketMeasurementB\x16\n" +
+	"\x12bucket_measurement\x18\r \x01(\v2!.readset.format.BucketMeasurementR\x11bucketMeasurement\x12*\n" +
+	"\x11sets_manual_start\x18\x14 \x01(\bR\x0fsetsManualStartB\x16\n" +
 	"\x14_pinned_until_millisB\x15\n" +
 	"\x13_retained_log_indexJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\xb3\x01\n" +
 	"\x11BucketMeasurement\x12(\n" +
@@ -3954,7 +4296,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -3968,39 +4310,43 @@ var file_format_proto_goTypes = []any{
 	(*Replica)(nil),                   // 9: readset.format.Replica
 	(*AppliedState)(nil),              // 10: readset.format.AppliedState
 	(*RegionState)(nil),               // 11: readset.format.RegionState
-	(*Bucket)(nil),                    // 12: readset.format.Bucket
-	(*SweepQueue)(nil),                // 13: readset.format.SweepQueue
-	(*PartialSnapshot)(nil),           // 14: readset.format.PartialSnapshot
-	(*Span)(nil),                      // 15: readset.format.Span
-	(*SweepProgress)(nil),             // 16: readset.format.SweepProgress
-	(*Floors)(nil),                    // 17: readset.format.Floors
-	(*PinnedVoters)(nil),              // 18: readset.format.PinnedVoters
-	(*Proposal)(nil),                  // 19: readset.format.Proposal
-	(*Command)(nil),                   // 20: readset.format.Command
-	(*TransactionID)(nil),             // 21: readset.format.TransactionID
-	(*Priority)(nil),                  // 22: readset.format.Priority
-	(*Prepare)(nil),                   // 23: readset.format.Prepare
-	(*Participant)(nil),               // 24: readset.format.Participant
-	(*RequestRecord)(nil),             // 25: readset.format.RequestRecord
-	(*Resolve)(nil),                   // 26: readset.format.Resolve
-	(*Outcomes)(nil),                  // 27: readset.format.Outcomes
-	(*StoredRequest)(nil),             // 28: readset.format.StoredRequest
-	(*Split)(nil),                     // 29: readset.format.Split
-	(*RetainedOutcomes)(nil),          // 30: readset.format.RetainedOutcomes
-	(*Collect)(nil),                   // 31: readset.format.Collect
-	(*BucketMeasurement)(nil),         // 32: readset.format.BucketMeasurement
-	(*Measurement)(nil),               // 33: readset.format.Measurement
-	(*SystemChange)(nil),              // 34: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 35: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 36: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 37: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 38: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 39: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 40: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 41: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 42: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 43: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 44: readset.format.LegacyOutcome
+	(*AbsorbedRegions)(nil),           // 12: readset.format.AbsorbedRegions
+	(*Bucket)(nil),                    // 13: readset.format.Bucket
+	(*SweepQueue)(nil),                // 14: readset.format.SweepQueue
+	(*PartialSnapshot)(nil),           // 15: readset.format.PartialSnapshot
+	(*Span)(nil),                      // 16: readset.format.Span
+	(*SweepProgress)(nil),             // 17: readset.format.SweepProgress
+	(*Floors)(nil),                    // 18: readset.format.Floors
+	(*PinnedVoters)(nil),              // 19: readset.format.PinnedVoters
+	(*Proposal)(nil),                  // 20: readset.format.Proposal
+	(*Command)(nil),                   // 21: readset.format.Command
+	(*TransactionID)(nil),             // 22: readset.format.TransactionID
+	(*Priority)(nil),                  // 23: readset.format.Priority
+	(*Prepare)(nil),                   // 24: readset.format.Prepare
+	(*Participant)(nil),               // 25: readset.format.Participant
+	(*RequestRecord)(nil),             // 26: readset.format.RequestRecord
+	(*Resolve)(nil),                   // 27: readset.format.Resolve
+	(*Outcomes)(nil),                  // 28: readset.format.Outcomes
+	(*StoredRequest)(nil),             // 29: readset.format.StoredRequest
+	(*Split)(nil),                     // 30: readset.format.Split
+	(*MergeAttempt)(nil),              // 31: readset.format.MergeAttempt
+	(*Freeze)(nil),                    // 32: readset.format.Freeze
+	(*Merge)(nil),                     // 33: readset.format.Merge
+	(*RetainedOutcomes)(nil),          // 34: readset.format.RetainedOutcomes
+	(*Collect)(nil),                   // 35: readset.format.Collect
+	(*BucketMeasurement)(nil),         // 36: readset.format.BucketMeasurement
+	(*Measurement)(nil),               // 37: readset.format.Measurement
+	(*SystemChange)(nil),              // 38: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 39: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 40: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 41: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 42: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 43: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 44: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 45: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 46: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 47: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 48: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -4012,64 +4358,71 @@ var file_format_proto_depIdxs = []int32{
 	6,  // 6: readset.format.LogRecord.entries:type_name -> readset.format.LogEntry
 	9,  // 7: readset.format.Region.replicas:type_name -> readset.format.Replica
 	8,  // 8: readset.format.RegionState.region:type_name -> readset.format.Region
-	17, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
-	16, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
-	13, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
-	12, // 12: readset.format.RegionState.buckets:type_name -> readset.format.Bucket
-	15, // 13: readset.format.SweepQueue.spans:type_name -> readset.format.Span
-	8,  // 14: readset.format.PartialSnapshot.region:type_name -> readset.format.Region
-	18, // 15: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
-	20, // 16: readset.format.Proposal.commands:type_name -> readset.format.Command
-	40, // 17: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
-	26, // 18: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	43, // 19: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
-	29, // 20: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	31, // 21: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	34, // 22: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
-	23, // 23: readset.format.Command.prepare:type_name -> readset.format.Prepare
-	26, // 24: readset.format.Command.resolve:type_name -> readset.format.Resolve
-	21, // 25: readset.format.Command.refuse:type_name -> readset.format.TransactionID
-	29, // 26: readset.format.Command.split:type_name -> readset.format.Split
-	31, // 27: readset.format.Command.collect:type_name -> readset.format.Collect
-	34, // 28: readset.format.Command.system:type_name -> readset.format.SystemChange
-	29, // 29: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
-	21, // 30: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	22, // 31: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	25, // 32: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	24, // 33: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	21, // 34: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	30, // 35: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
-	17, // 36: readset.format.Collect.floors:type_name -> readset.format.Floors
-	33, // 37: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	16, // 38: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	18, // 39: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
-	15, // 40: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
-	32, // 41: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
-	15, // 42: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
-	36, // 43: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	36, // 44: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	35, // 45: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	37, // 46: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	36, // 47: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	37, // 48: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 49: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	36, // 50: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	37, // 51: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	41, // 52: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	21, // 53: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	22, // 54: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	42, // 55: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	42, // 56: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	25, // 57: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	24, // 58: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	21, // 59: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	21, // 60: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	24, // 61: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	18, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
+	17, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
+	14, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
+	13, // 12: readset.format.RegionState.buckets:type_name -> readset.format.Bucket
+	32, // 13: readset.format.RegionState.freeze:type_name -> readset.format.Freeze
+	16, // 14: readset.format.SweepQueue.spans:type_name -> readset.format.Span
+	8,  // 15: readset.format.PartialSnapshot.region:type_name -> readset.format.Region
+	19, // 16: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
+	21, // 17: readset.format.Proposal.commands:type_name -> readset.format.Command
+	44, // 18: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	27, // 19: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
+	47, // 20: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	30, // 21: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
+	35, // 22: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	38, // 23: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	24, // 24: readset.format.Command.prepare:type_name -> readset.format.Prepare
+	27, // 25: readset.format.Command.resolve:type_name -> readset.format.Resolve
+	22, // 26: readset.format.Command.refuse:type_name -> readset.format.TransactionID
+	30, // 27: readset.format.Command.split:type_name -> readset.format.Split
+	35, // 28: readset.format.Command.collect:type_name -> readset.format.Collect
+	38, // 29: readset.format.Command.system:type_name -> readset.format.SystemChange
+	30, // 30: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
+	32, // 31: readset.format.Command.freeze:type_name -> readset.format.Freeze
+	31, // 32: readset.format.Command.thaw:type_name -> readset.format.MergeAttempt
+	33, // 33: readset.format.Command.merge:type_name -> readset.format.Merge
+	31, // 34: readset.format.Command.abort_merge:type_name -> readset.format.MergeAttempt
+	22, // 35: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	23, // 36: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	26, // 37: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	25, // 38: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	22, // 39: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	34, // 40: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
+	31, // 41: readset.format.Freeze.attempt:type_name -> readset.format.MergeAttempt
+	31, // 42: readset.format.Merge.attempt:type_name -> readset.format.MergeAttempt
+	18, // 43: readset.format.Collect.floors:type_name -> readset.format.Floors
+	37, // 44: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	17, // 45: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	19, // 46: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
+	16, // 47: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
+	36, // 48: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
+	16, // 49: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
+	40, // 50: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	40, // 51: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	39, // 52: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	41, // 53: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	40, // 54: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	41, // 55: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 56: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	40, // 57: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	41, // 58: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	45, // 59: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	22, // 60: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	23, // 61: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	46, // 62: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	46, // 63: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	26, // 64: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	25, // 65: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	22, // 66: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	22, // 67: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	25, // 68: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -4077,7 +4430,7 @@ func file_format_proto_init() {
 	if File_format_proto != nil {
 		return
 	}
-	file_format_proto_msgTypes[20].OneofWrappers = []any{
+	file_format_proto_msgTypes[21].OneofWrappers = []any{
 		(*Command_Prepare)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Refuse)(nil),
@@ -4085,9 +4438,13 @@ func file_format_proto_init() {
 		(*Command_Collect)(nil),
 		(*Command_System)(nil),
 		(*Command_SplitWithPrepares)(nil),
+		(*Command_Freeze)(nil),
+		(*Command_Thaw)(nil),
+		(*Command_Merge)(nil),
+		(*Command_AbortMerge)(nil),
 	}
-	file_format_proto_msgTypes[31].OneofWrappers = []any{}
-	file_format_proto_msgTypes[34].OneofWrappers = []any{
+	file_format_proto_msgTypes[35].OneofWrappers = []any{}
+	file_format_proto_msgTypes[38].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -4099,14 +4456,14 @@ func file_format_proto_init() {
 		(*SystemChange_RequireVersion)(nil),
 		(*SystemChange_ActivateVersion)(nil),
 	}
-	file_format_proto_msgTypes[36].OneofWrappers = []any{}
+	file_format_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

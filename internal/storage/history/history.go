@@ -4,6 +4,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -133,4 +134,10 @@ func (h *History) Restrict(span kv.Span) *History {
 		}
 	}
 	return part
+}
+
+// Absorb adds the history of a neighboring region, for a merge.
+func (h *History) Absorb(other *History) {
+	h.floor, h.byteCount, h.commits = max(h.floor, other.floor), h.byteCount+other.byteCount, append(h.commits, other.commits...)
+	slices.SortStableFunc(h.commits, func(a, b Commit) int { return cmp.Compare(a.Stamp.Timestamp, b.Stamp.Timestamp) })
 }

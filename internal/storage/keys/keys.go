@@ -43,11 +43,12 @@ type StateKind byte
 
 // The kinds of replicated state.
 const (
-	AppliedState StateKind = 'a'
-	Outcomes     StateKind = 'O' // followed by the number of their chunk
-	Prepare      StateKind = 'P' // followed by the transaction id and the part index
-	RegionState  StateKind = 'r'
-	SystemState  StateKind = 's'
+	AbsorbedRegions StateKind = 'A'
+	AppliedState    StateKind = 'a'
+	Outcomes        StateKind = 'O' // followed by the number of their chunk
+	Prepare         StateKind = 'P' // followed by the transaction id and the part index
+	RegionState     StateKind = 'r'
+	SystemState     StateKind = 's'
 	// Of format version 1; followed by the transaction id.
 	LegacyOutcome StateKind = 'o'
 	LegacyPrepare StateKind = 'p'

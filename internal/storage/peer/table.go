@@ -309,6 +309,14 @@ func (t *Table) QueueSnapshotAck(p *Peer, ack *wire.SnapshotAck) {
 	batch.SnapshotAcks = append(batch.SnapshotAcks, ack)
 }
 
+// QueueFrozenAttempt adds the acknowledgement of a freeze to the next Flush.
+func (t *Table) QueueFrozenAttempt(p *Peer, attempt *wire.MergeAttempt) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	batch := t.getOutbox(p, 0)
+	batch.FrozenAttempts = append(batch.FrozenAttempts, attempt)
+}
+
 // SetFollowedRegions adds region ids to the next batch to each peer, but causes none.
 func (t *Table) SetFollowedRegions(regionIDs map[*Peer][]uint64) {
 	t.mutex.Lock()

@@ -55,8 +55,12 @@ func (m *model) addStore(zone string) uint64 {
 func (m *model) step() []*wire.Operation {
 	m.view.Now += planInterval
 	operations := m.planner.Plan(m.view)
+	reports := map[uint64]*wire.RegionReport{}
+	for _, report := range m.view.Regions {
+		reports[report.Region.Id] = report
+	}
 	for id, operation := range m.running {
-		report := m.view.Regions[id-1]
+		report := reports[id]
 		report.IsChanging, report.Region.Replicas = false, nil
 		report.Region.Generation++
 		for _, storeID := range operation.VoterStoreIds {
@@ -67,10 +71,14 @@ func (m *model) step() []*wire.Operation {
 	}
 	clear(m.running)
 	for _, operation := range operations {
-		report := m.view.Regions[operation.RegionId-1]
+		report := reports[operation.RegionId]
 		require.Equal(m.t, report.Region.Generation, operation.Generation)
 		require.NotContains(m.t, m.running, operation.RegionId)
 		if m.random.Float64() < m.lossProbability {
+			continue
+		}
+		if operation.MergeTarget != nil {
+			m.merge(reports[operation.MergeTarget.Id], report)
 			continue
 		}
 		m.running[operation.RegionId], report.IsChanging = operation, true
@@ -85,6 +93,16 @@ func (m *model) step() []*wire.Operation {
 		report.WritesPerSecond = m.writeRates[report.Region.Id] * (1 + m.writeRateNoise*(2*m.random.Float32()-1))
 	}
 	return operations
+}
+
+func (m *model) merge(target, source *wire.RegionReport) {
+	require.Equal(m.t, target.Region.End, source.Region.Start)
+	require.False(m.t, target.IsChanging)
+	for _, replica := range source.Region.Replicas {
+		require.True(m.t, target.Region.HasVoter(replica.StoreId))
+	}
+	target.Region.End, target.ByteCount = source.Region.End, target.ByteCount+source.ByteCount
+	m.view.Regions = slices.DeleteFunc(m.view.Regions, func(report *wire.RegionReport) bool { return report == source })
 }
 
 // settle runs until the planner has been idle for 15 s, and returns when its last operation began.

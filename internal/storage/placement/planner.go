@@ -47,6 +47,17 @@ type Options struct {
 	// MinResumedBytes is the size from which a region keeps the learner of an interrupted operation until that learner's store is dead.
 	// By default no region does.
 	MinResumedBytes uint64
+	// MergeDelay is how long after its last split a region may merge, and the time constant at which its peak load is forgotten.
+	MergeDelay time.Duration
+	// MaxMergedWritesPerSecond bounds the sum of the peak loads of two regions that merge.
+	MaxMergedWritesPerSecond float64
+	// MinSplitBytes and MaxSplitBytes bound the size above which a region splits.
+	MinSplitBytes, MaxSplitBytes uint64
+}
+
+// GetSplitBytes returns the size above which a region splits, for a result of GetMaxRegionBytes.
+func (o *Options) GetSplitBytes(maxRegionBytes uint64) uint64 {
+	return max(o.MinSplitBytes, min(o.MaxSplitBytes, maxRegionBytes))
 }
 
 // View is what the leader of the system region knows about the cluster.
@@ -55,6 +66,9 @@ type View struct {
 	ReplicationFactor int
 	Stores            []Store
 	Regions           []*wire.RegionReport // at most one per region, in a reproducible order
+	// CanMerge requires that Regions has every region in key order. MaxRegionBytes is then the result of GetMaxRegionBytes.
+	CanMerge       bool
+	MaxRegionBytes uint64
 }
 
 // Store is the state of one store.
@@ -70,7 +84,7 @@ type Store struct {
 type Planner struct {
 	options      Options
 	lastPlanTime time.Duration
-	histories    map[uint64]*regionHistory // by region id; regions never disappear
+	histories    map[uint64]*regionHistory // by region id
 	// recoveryTimes holds, by store id, when a store that was unhealthy may be used for balance.
 	recoveryTimes map[uint64]time.Duration
 }
@@ -82,12 +96,14 @@ type regionHistory struct {
 	endKey       []byte          // of the region that had writeRate
 	pending      *wire.Operation // issued, and neither finished nor lost
 	progressTime time.Duration   // when pending was issued or last reported in progress
+	merge        mergeHistory
 }
 
 // New returns a Planner without history.
 func New(options Options) *Planner {
 	options.RepairDelay = cmp.Or(options.RepairDelay, DefaultRepairDelay)
 	options.RecoveryDelay = cmp.Or(options.RecoveryDelay, DefaultRecoveryDelay)
+	options.MergeDelay = cmp.Or(options.MergeDelay, DefaultMergeDelay)
 	options.HotWritesPerSecond = cmp.Or(options.HotWritesPerSecond, math.Inf(1))
 	options.MinResumedBytes = cmp.Or(options.MinResumedBytes, math.MaxUint64)
 	return &Planner{options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}}
@@ -107,6 +123,9 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c.spreadSenders()
 	c.repairRegions()
 	c.followSystemRegion()
+	if view.CanMerge {
+		c.mergeRegions(&p.options, view.MaxRegionBytes)
+	}
 	c.markRedundantCopysets()
 	c.weighRegions((*region).getByteWeight)
 	c.relieveFillingDisks()
@@ -150,10 +169,17 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 			history = &regionHistory{writeRate: float64(report.WritesPerSecond)}
 			p.histories[report.Region.Id] = history
 		}
+		history.merge.update(report, history.endKey, c.now, c.now-p.lastPlanTime, p.options.MergeDelay)
 		history.updateWriteRate(report, c.now, smoothing, p.options.HotWritesPerSecond)
 		history.updatePending(report, c.now)
 		totalWriteRate += history.writeRate
 		c.regions[index] = region{report: report, history: history}
+	}
+	if len(p.histories) > len(reports) { // some regions were absorbed
+		clear(p.histories)
+		for _, r := range c.regions {
+			p.histories[r.report.Region.Id] = r.history
+		}
 	}
 	// Rates below minWriteRate say little about cost, however uneven they are.
 	const minWriteRate = 5

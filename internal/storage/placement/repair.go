@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -165,6 +166,17 @@ func compareBools(a, b bool) int {
 
 // MinSpreadStoreCount is the size from which a cluster can commit much more than one region, and so spreads its request records.
 const MinSpreadStoreCount = 6
+
+// RecordKeyCount is the number of keys at which requests without a home are recorded.
+const RecordKeyCount = 256
+
+// GetRecordStride returns how many of those keys one region may have. Powers of two keep the earlier boundaries useful.
+func GetRecordStride(storeCount int) int {
+	if storeCount < MinSpreadStoreCount {
+		return RecordKeyCount
+	}
+	return max(1, RecordKeyCount>>bits.Len(uint(storeCount*3/4-1)))
+}
 
 // followSystemRegion gives the first regions of a smaller cluster the voters of the system region. They hold the request records,
 // and every commit needs one. So the cluster has a single majority that all depend on.

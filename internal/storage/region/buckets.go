@@ -108,6 +108,20 @@ func (s *State) divideBuckets(keys [][]byte) {
 	s.Buckets = divided
 }
 
+// appendBuckets adds the buckets of the right neighbor. The two at the boundary become one, unless that would exceed maxJoinedBytes.
+func (s *State) appendBuckets(buckets []*format.Bucket, maxJoinedBytes uint64) {
+	left, right := s.Buckets[len(s.Buckets)-1], buckets[0]
+	if left.GetByteCount()+right.GetByteCount() <= maxJoinedBytes {
+		left.MeasuredByteCount += right.MeasuredByteCount
+		left.UnmeasuredByteCount += right.UnmeasuredByteCount
+		left.RecentByteCount += right.RecentByteCount
+		left.AgedByteCount += right.AgedByteCount
+		left.DividedByteCount, left.SweptFloor = max(left.DividedByteCount, right.DividedByteCount), min(left.SweptFloor, right.SweptFloor)
+		left.MaxRequestMillis, buckets = max(left.MaxRequestMillis, right.MaxRequestMillis), buckets[1:]
+	}
+	s.Buckets = append(s.Buckets, buckets...)
+}
+
 // listBuckets returns the buckets of span, which must begin and end with buckets.
 func (s *State) listBuckets(span kv.Span) []*format.Bucket {
 	buckets := s.Buckets[s.findBucketIndex(span.Start):]

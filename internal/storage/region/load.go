@@ -71,6 +71,11 @@ func (s *LoadSample) restrictTo(span kv.Span) LoadSample {
 	return LoadSample{WritesPerSecond: s.WritesPerSecond * share, previousCommits: commits}
 }
 
+// absorb adds the previous window of the right neighbor.
+func (s *LoadSample) absorb(right *LoadSample) {
+	s.WritesPerSecond, s.previousCommits = s.WritesPerSecond+right.WritesPerSecond, slices.Concat(s.previousCommits, right.previousCommits)
+}
+
 func countCommitsBelow(sorted []sampledCommit, key []byte) int {
 	count, _ := slices.BinarySearchFunc(sorted, key, func(commit sampledCommit, key []byte) int { return bytes.Compare(commit.firstKey, key) })
 	return count

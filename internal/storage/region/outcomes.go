@@ -210,7 +210,7 @@ func selectInheritedCommits(stored *format.Outcomes, retained *format.RetainedOu
 
 func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, participants []*format.Participant) {
 	count := len(t.chunks)
-	if count == 0 || t.chunks[count-1].unsaved == nil || len(t.chunks[count-1].commitTimestamps) == maxChunkOutcomeCount {
+	if count == 0 || t.chunks[count-1].unsaved == nil || t.chunks[count-1].inheritedCount > 0 || len(t.chunks[count-1].commitTimestamps) == maxChunkOutcomeCount {
 		t.startChunk(t.lastNumber + 1).unsaved = &format.Outcomes{}
 	}
 	chunk := t.chunks[len(t.chunks)-1]
@@ -262,7 +262,8 @@ func (s *State) HasOutcomesAboveFloor() bool {
 func (s *State) DropOutcomes(getWatermark, getSettledWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) {
 	s.outcomes.chunks = slices.DeleteFunc(s.outcomes.chunks, func(chunk *outcomeChunk) bool {
 		chunk.unresolvedChildIDs = slices.DeleteFunc(chunk.unresolvedChildIDs, func(regionID uint64) bool {
-			return getWatermark(regionID, chunk.minSnapshot) >= chunk.maxCommit
+			// An absorbed child had no prepare left, and its watermark is the one that this chunk holds back.
+			return s.HasAbsorbed(regionID) || getWatermark(regionID, chunk.minSnapshot) >= chunk.maxCommit
 		})
 		if chunk.maxSnapshot >= s.Floors.GetTransaction() {
 			return false

@@ -18,8 +18,8 @@ func (s *State) ApplySplit(split *format.Split) ([]*State, *wire.Failure) {
 
 // applySplit accepts such prepares if dividesPrepares, unless they are incomplete or partly resolved.
 func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State, *wire.Failure) {
-	if split.Generation != s.Region.Generation {
-		return nil, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has generation %d, not %d", s.Region.Id, s.Region.Generation, split.Generation)
+	if failure := s.checkGeneration(split.Generation); failure != nil {
+		return nil, failure
 	}
 	stayingSpan := kv.Span{Start: s.Region.Start, End: split.Keys[0]}
 	leaving := slices.DeleteFunc(s.ListPrepares(), func(prepared *Prepared) bool {
@@ -44,7 +44,7 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 		part.disk, part.Floors, part.SweepProgress, part.Buckets = s.disk, s.Floors, s.SweepProgress, s.listBuckets(descriptor.GetSpan())
 		part.Applied.MaxCommitTimestamp, part.Applied.MaxRequestMillis = s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis
 		part.History, part.Load = s.History.Restrict(descriptor.GetSpan()), s.Load.restrictTo(descriptor.GetSpan())
-		part.sweepQueue = s.restrictSweepQueue(descriptor.GetSpan())
+		part.sweepQueue, part.HasManualStart = s.restrictSweepQueue(descriptor.GetSpan()), split.IsManual
 		created[index] = part
 	}
 	s.copyOutcomes(created, split.RetainedOutcomes)

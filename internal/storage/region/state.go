@@ -38,6 +38,9 @@ type State struct {
 	SweepProgress    *format.SweepProgress // or nil
 	sweepQueue       []kv.Span             // see format.SweepQueue
 	RetainedLogIndex uint64                // see format.RegionState
+	HasManualStart   bool                  // see format.RegionState
+	Freeze           *format.Freeze        // nil unless the region is frozen
+	AbsorbedIDs      []uint64              // see format.AbsorbedRegions; replaced, never modified
 
 	Prepares map[kv.TransactionID]*Prepared
 	outcomes outcomeTable
@@ -46,6 +49,7 @@ type State struct {
 	lookups  map[string][]*Lookup // of a leader, by watched key
 
 	hasUnsavedRegionState bool
+	hasUnsavedAbsorbedIDs bool
 	obsoleteKeys          [][]byte // for the next checkpoint to delete
 }
 
@@ -71,6 +75,10 @@ func Load(d *disk.Disk, regionID uint64) *State {
 			disk.Decode(key, value, s.Applied)
 		case keys.RegionState:
 			disk.Decode(key, value, stored)
+		case keys.AbsorbedRegions:
+			absorbed := &format.AbsorbedRegions{}
+			disk.Decode(key, value, absorbed)
+			s.AbsorbedIDs = absorbed.RegionIds
 		case keys.SystemState:
 			s.System = &format.SystemState{}
 			disk.Decode(key, value, s.System)
@@ -93,6 +101,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
 	s.loadBuckets(stored)
 	s.SweepProgress, s.RetainedLogIndex = stored.SweepProgress, stored.RetainedLogIndex
+	s.HasManualStart, s.Freeze = stored.HasManualStart, stored.Freeze
 	s.loadSweepQueue(stored.SweepQueue)
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
 		s.upgradeLegacyState()
@@ -113,7 +122,12 @@ func (s *State) WriteCheckpoint() {
 		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
 			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress, SweepQueue: s.encodeSweepQueue(),
 			Buckets: s.Buckets, MeasuredByteCount: s.GetByteCount(), MeasuredAtWrittenByteCount: s.Applied.WrittenByteCount, RetainedLogIndex: s.RetainedLogIndex,
+			HasManualStart: s.HasManualStart, Freeze: s.Freeze,
 		})
+	}
+	if s.hasUnsavedAbsorbedIDs {
+		s.hasUnsavedAbsorbedIDs = false
+		s.disk.Put(keys.GetState(id, keys.AbsorbedRegions), &format.AbsorbedRegions{RegionIds: s.AbsorbedIDs})
 	}
 	if s.System != nil {
 		s.disk.Put(keys.GetState(id, keys.SystemState), s.System)
@@ -156,8 +170,12 @@ func GetConfState(region *wire.Region) *raftpb.ConfState {
 	return members
 }
 
-// ApplyCommand applies one command of a log entry. created holds the new regions of a split.
+// ApplyCommand applies one command of a log entry. created holds the new regions of a split. After a merge without a failure, the
+// caller must call Absorb.
 func (s *State) ApplyCommand(command *format.Command) (created []*State, failure *wire.Failure) {
+	if s.Freeze != nil && !isAllowedWhileFrozen(command) {
+		return nil, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d is merging into region %d", s.Region.Id, s.Freeze.Attempt.TargetId)
+	}
 	switch body := command.Body.(type) {
 	case *format.Command_Prepare:
 		failure = s.ApplyPrepare(body.Prepare)
@@ -173,16 +191,24 @@ func (s *State) ApplyCommand(command *format.Command) (created []*State, failure
 		s.ApplyCollect(body.Collect)
 	case *format.Command_System:
 		failure = s.ApplySystem(body.System)
+	case *format.Command_Freeze:
+		failure = s.applyFreeze(body.Freeze)
+	case *format.Command_Thaw:
+		s.applyThaw(body.Thaw)
+	case *format.Command_Merge:
+		failure = s.checkGeneration(body.Merge.Attempt.TargetGeneration)
+	case *format.Command_AbortMerge:
+		s.applyAbortMerge(body.AbortMerge)
 	default:
 		disk.Check(fmt.Errorf("region %d: the log holds a command that this release does not know", s.Region.Id))
 	}
 	return created, failure
 }
 
-// ApplyMembership replaces the descriptor with that of a membership change, unless another change or
-// a split came first.
+// ApplyMembership replaces the descriptor with that of a membership change, unless another change of the
+// descriptor came first, or the region is frozen.
 func (s *State) ApplyMembership(next *wire.Region) bool {
-	if next.Generation != s.Region.Generation+1 {
+	if next.Generation != s.Region.Generation+1 || s.Freeze != nil {
 		return false
 	}
 	s.Region, s.hasUnsavedRegionState = next, true
@@ -213,6 +239,7 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 	if collect.RetainedLogIndex != nil {
 		s.RetainedLogIndex = *collect.RetainedLogIndex
 	}
+	s.HasManualStart = s.HasManualStart || collect.SetsManualStart
 	if collect.Sweep {
 		s.startSweep(collect)
 	}

@@ -2,10 +2,13 @@ package system
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/placement"
@@ -42,8 +45,10 @@ type Directory struct {
 	reports   map[uint64]receivedReport // by store id
 	// regions holds the best report of each region: the newest descriptor, and then a live leader.
 	regions map[uint64]*wire.RegionReport
-	// sortedIDs changes only with a split: no region disappears, or gets another start key.
+	// sortedIDs holds the keys of regions by start key, which no region changes.
 	sortedIDs []uint64
+	// absorbedIDs are the regions whose end this term has seen.
+	absorbedIDs map[uint64]bool
 	// settledRegions are the newest descriptors that a leader has reported with no change in progress. Removal notices use
 	// these, so that a removed replica exists for as long as an election may need its vote.
 	settledRegions map[uint64]*wire.Region
@@ -66,6 +71,7 @@ func NewDirectory(info *wire.ClusterInfo, options placement.Options, send func(a
 	return &Directory{
 		Info: info, send: send, planner: placement.New(options), startTime: now, changeTime: now,
 		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{}, settledRegions: map[uint64]*wire.Region{},
+		absorbedIDs: map[uint64]bool{},
 	}
 }
 
@@ -83,14 +89,30 @@ func (d *Directory) ReceiveReport(from string, report *wire.StoreReport, now tim
 	notice := &wire.RemovalNotice{}
 	for _, name := range report.GetAuditedReplicas() {
 		descriptor := d.settledRegions[name.RegionId]
-		if name.ReplicaId < descriptor.GetNextReplicaId() && descriptor.FindReplica(report.StoreId).GetId() != name.ReplicaId {
+		if d.isAbsorbed(name) {
+			notice.AbsorbedRegionIds = append(notice.AbsorbedRegionIds, name.RegionId)
+		} else if name.ReplicaId < descriptor.GetNextReplicaId() && descriptor.FindReplica(report.StoreId).GetId() != name.ReplicaId {
 			notice.Replicas = append(notice.Replicas, name)
 		}
 	}
-	if len(notice.Replicas) > 0 {
+	if len(notice.Replicas)+len(notice.AbsorbedRegionIds) > 0 {
 		d.send(from, &wire.Message{Body: &wire.Message_RemovalNotice{RemovalNotice: notice}})
 	}
 	return d.applyReport(report)
+}
+
+// isAbsorbed reports whether the region of a replica no longer exists. A region keeps its start key, so a later descriptor of another
+// region with that key proves it.
+func (d *Directory) isAbsorbed(name *wire.ReplicaName) bool {
+	if d.absorbedIDs[name.RegionId] || len(name.Start) == 0 {
+		return d.absorbedIDs[name.RegionId]
+	}
+	count := sort.Search(len(d.sortedIDs), func(index int) bool { return bytes.Compare(d.regions[d.sortedIDs[index]].Region.Start, name.Start) > 0 })
+	return count > 0 && supersedes(d.regions[d.sortedIDs[count-1]].Region, &wire.Region{Id: name.RegionId, Start: name.Start, Generation: name.Generation})
+}
+
+func supersedes(later, earlier *wire.Region) bool {
+	return later.Id != earlier.Id && later.Generation > earlier.Generation && len(earlier.Start) > 0 && later.GetSpan().Contains(earlier.Start)
 }
 
 func (d *Directory) applyReport(report *wire.StoreReport) bool {
@@ -133,7 +155,7 @@ func (d *Directory) mergeReports() []*wire.RegionReport {
 			continue
 		}
 		for _, entry := range d.reports[store.Id].entries {
-			if best := merged[entry.Region.GetId()]; best == nil || isBetterReport(entry, best) {
+			if best := merged[entry.Region.GetId()]; (best == nil || isBetterReport(entry, best)) && !d.absorbedIDs[entry.Region.Id] {
 				merged[entry.Region.GetId()] = entry
 			}
 		}
@@ -147,16 +169,32 @@ func (d *Directory) mergeReports() []*wire.RegionReport {
 	if len(d.sortedIDs) != len(merged) {
 		d.sortedIDs = d.sortedIDs[:0]
 		for _, entry := range slices.SortedFunc(maps.Values(merged), func(a, b *wire.RegionReport) int {
-			return bytes.Compare(a.Region.GetStart(), b.Region.GetStart())
+			return cmp.Or(bytes.Compare(a.Region.GetStart(), b.Region.GetStart()), cmp.Compare(b.Region.Generation, a.Region.Generation), cmp.Compare(a.Region.Id, b.Region.Id))
 		}) {
 			d.sortedIDs = append(d.sortedIDs, entry.Region.GetId())
 		}
 	}
+	d.removeAbsorbedRegions()
 	sorted := make([]*wire.RegionReport, len(merged))
 	for index, id := range d.sortedIDs {
 		sorted[index] = merged[id]
 	}
 	return sorted
+}
+
+func (d *Directory) removeAbsorbedRegions() {
+	var earlier []*wire.Region // that reach beyond the last start key; several only while some report is outdated
+	d.sortedIDs = slices.DeleteFunc(d.sortedIDs, func(id uint64) bool {
+		descriptor := d.regions[id].Region
+		if slices.ContainsFunc(earlier, func(other *wire.Region) bool { return supersedes(other, descriptor) }) {
+			d.absorbedIDs[id] = true
+			delete(d.regions, id)
+			delete(d.settledRegions, id)
+			return true
+		}
+		earlier = append(slices.DeleteFunc(earlier, func(other *wire.Region) bool { return bytes.Compare(other.End, descriptor.Start) <= 0 }), descriptor)
+		return false
+	})
 }
 
 func isBetterReport(entry, best *wire.RegionReport) bool {
@@ -194,7 +232,9 @@ func (d *Directory) Tick(now time.Duration) {
 			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
 		})
 	}
-	d.MaxRegionBytes = computeMaxRegionBytes(view.Regions, system)
+	maxRegionBytes, isComplete := computeMaxRegionBytes(view.Regions, system)
+	d.MaxRegionBytes, view.MaxRegionBytes = maxRegionBytes, maxRegionBytes
+	view.CanMerge = isComplete && system.GetClusterVersion() >= clusterversion.Merges
 	for _, operation := range d.planner.Plan(view) {
 		d.changeTime = d.now
 		address := d.Info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
@@ -216,7 +256,7 @@ func (d *Directory) sendSystemRequest(request *wire.SystemRequest) {
 }
 
 // computeMaxRegionBytes returns 0 unless the sorted reports cover every key. A partial sum would cause needless splits.
-func computeMaxRegionBytes(reports []*wire.RegionReport, info *wire.ClusterInfo) uint64 {
+func computeMaxRegionBytes(reports []*wire.RegionReport, info *wire.ClusterInfo) (maxBytes uint64, isComplete bool) {
 	var totalBytes uint64
 	nextKey := kv.KeySpace.Start
 	for _, report := range reports {
@@ -225,9 +265,9 @@ func computeMaxRegionBytes(reports []*wire.RegionReport, info *wire.ClusterInfo)
 		}
 	}
 	if !bytes.Equal(nextKey, kv.KeySpace.End) {
-		return 0
+		return 0, false
 	}
-	return placement.GetMaxRegionBytes(totalBytes, info.CountActiveStores(), int(info.ReplicationFactor))
+	return placement.GetMaxRegionBytes(totalBytes, info.CountActiveStores(), int(info.ReplicationFactor)), true
 }
 
 // findMaxLegacyRequestMillis returns the highest of the sorted reports, or nil unless leaders have reported one for every key.

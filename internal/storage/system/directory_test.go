@@ -176,3 +176,22 @@ func TestLegacyBoundIsLoweredOnceALeaderHasReportedForEveryKey(t *testing.T) {
 	require.True(t, state.NewClusterInfo(1, "").IsNewer(previous))
 	require.EqualValues(t, 30, state.NewClusterInfo(1, "").MaxLegacyRequestMillis)
 }
+
+func TestAbsorbedRegionLeavesTheStatusAndItsReplicasGetANotice(t *testing.T) {
+	source, merged := newRegion(3, 5, 1, 2, 3), newRegion(2, 6, 1, 2, 3)
+	merged.End = source.End
+	isAbsorbed := func(d *testDirectory, generation uint64) bool {
+		d.sent = nil
+		name := &wire.ReplicaName{RegionId: source.Id, ReplicaId: 3, Start: source.Start, Generation: generation}
+		d.ReceiveReport("", &wire.StoreReport{StoreId: 3, AuditedReplicas: []*wire.ReplicaName{name}}, d.now)
+		notices, _ := take(&d.sent, (*wire.Message).GetRemovalNotice)
+		return len(notices) > 0 && slices.Equal(notices[0].AbsorbedRegionIds, []uint64{source.Id})
+	}
+	d := newDirectory(newInfo(3))
+	d.report(1, &wire.RegionReport{Region: merged, LeaderStoreId: 1})
+	require.Len(t, d.listRegions(), 1)
+	require.True(t, isAbsorbed(d, source.Generation))
+	require.False(t, isAbsorbed(d, merged.Generation+1), "a later split may have created it")
+	d.report(2, &wire.RegionReport{Region: source, LeaderStoreId: 2})
+	require.Len(t, d.listRegions(), 1)
+}

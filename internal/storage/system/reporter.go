@@ -39,12 +39,23 @@ type ReplicaStatus struct {
 	// NeedsAudit means that the replica may have been removed.
 	NeedsAudit bool
 	IsSmall    bool
+	// StoredRegion describes the keys that the replica has, also from a partial snapshot. It is nil without any.
+	StoredRegion *wire.Region
 
 	// Of a leader:
 	Route                            *wire.Route
 	Hold                             *wire.FrontierHold // its oldest, or nil
 	Watermark, SettledWatermark      region.Watermark
+	AbsorbedIDs                      []uint64 // for which its watermarks stand too
 	LiveVoterCount, TransactionCount int
+}
+
+func (s *ReplicaStatus) getName() *wire.ReplicaName {
+	name := &wire.ReplicaName{RegionId: s.RegionID, ReplicaId: s.ReplicaID}
+	if s.NeedsAudit || s.IsLeaderless || s.Route != nil {
+		name.Start, name.Generation = s.StoredRegion.GetStart(), s.StoredRegion.GetGeneration()
+	}
+	return name
 }
 
 // ListHolds returns the oldest holds of the replicas.
@@ -185,7 +196,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 		replica := replicas[index]
 		isAudited := replica.NeedsAudit || replica.IsLeaderless || (index+count-r.auditCursor)%count < auditSampleSize
 		if isAudited && len(report.AuditedReplicas) < maxReportEntryCount {
-			report.AuditedReplicas = append(report.AuditedReplicas, &wire.ReplicaName{RegionId: replica.RegionID, ReplicaId: replica.ReplicaID})
+			report.AuditedReplicas = append(report.AuditedReplicas, replica.getName())
 		}
 		if replica.Report != nil && (replica.Report.LeaderStoreId != 0 || replica.IsLeaderless) {
 			r.addEntry(report, replica.Report)
@@ -240,7 +251,8 @@ func (r *Reporter) finishReport(report *wire.StoreReport) {
 // hasSamePlacement reports whether two entries of one region differ at most in size and load.
 func hasSamePlacement(a, b *wire.RegionReport) bool {
 	return a.Region.GetGeneration() == b.Region.GetGeneration() && a.LeaderStoreId == b.LeaderStoreId && a.Term == b.Term &&
-		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned && a.IsLeaderPin == b.IsLeaderPin && slices.Equal(a.LaggingStoreIds, b.LaggingStoreIds)
+		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned && a.IsLeaderPin == b.IsLeaderPin && a.HasManualStart == b.HasManualStart &&
+		a.HasLegacyRequests == b.HasLegacyRequests && slices.Equal(a.LaggingStoreIds, b.LaggingStoreIds)
 }
 
 // HasSamePlacement reports whether two statuses of one region differ at most in their figures.

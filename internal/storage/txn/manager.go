@@ -86,7 +86,8 @@ type Manager struct {
 	// ready are the waiters of locks that have changed.
 	ready []func()
 	// hasGrant ends the marking of requests that raises the oracle's fence.
-	hasGrant bool
+	hasGrant   bool
+	mergeCount int // in this term
 	// stayingSpan is set while a split keeps new transactions from the other keys.
 	stayingSpan  *kv.Span
 	splitWaiters []func()
@@ -127,6 +128,7 @@ type transaction struct {
 	phaseTime, deadline time.Duration
 	recovery            *recovery
 	lease               lease
+	mergeCount          int // of the Manager, when the timestamp was requested
 }
 
 // NewManager starts a term, whose leader has applied every entry of the earlier ones. Their prepares get their locks
@@ -325,4 +327,11 @@ func (m *Manager) IsSplitStalled() bool {
 // EndSplit ends the effect of BeginSplit.
 func (m *Manager) EndSplit() {
 	m.ready, m.splitWaiters, m.stayingSpan = append(m.ready, m.splitWaiters...), nil, nil
+}
+
+// ObserveMerge marks requests for timestamps again, until a later request has its grant. A deposed leader of the source, whose
+// replica was removed, has not heard of the freeze, and its successor may never have raised the oracle's fence.
+func (m *Manager) ObserveMerge() {
+	m.hasGrant = false
+	m.mergeCount++
 }

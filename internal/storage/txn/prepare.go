@@ -306,7 +306,7 @@ func (m *Manager) validate(t *transaction, part *lock) {
 
 func (m *Manager) requestTimestamp(t *transaction) {
 	m.startPhase(t, phaseLocked, m.Metrics.LockSeconds)
-	t.lowerBound = m.Leader.GetNewestTimestamp()
+	t.lowerBound, t.mergeCount = m.Leader.GetNewestTimestamp(), m.mergeCount
 	if reservation := m.reservations[t.priority]; reservation != nil {
 		m.endTransaction(reservation)
 	}
@@ -328,7 +328,8 @@ func (m *Manager) requestTimestamp(t *transaction) {
 }
 
 func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
-	if m.hasGrant = true; t.phase != phaseLocked {
+	m.hasGrant = m.hasGrant || t.mergeCount == m.mergeCount
+	if t.phase != phaseLocked {
 		return
 	}
 	if stamp.CatalogVersion != t.request.CatalogVersion {

@@ -191,8 +191,8 @@ func (m *Manager) proposeRefusal(id kv.TransactionID, onApplied func()) {
 	if m.answers[id] == nil {
 		m.answers[id] = wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d is refusing the transaction", m.State.Region.Id).ToMessage()
 	}
-	m.Leader.Propose(&format.Command{Body: &format.Command_Refuse{Refuse: format.NewTransactionID(id)}}, true, func(*wire.Failure) {
-		if onApplied != nil {
+	m.Leader.Propose(&format.Command{Body: &format.Command_Refuse{Refuse: format.NewTransactionID(id)}}, true, func(failure *wire.Failure) {
+		if onApplied != nil && failure == nil { // a frozen region records nothing, and is asked again
 			onApplied()
 		}
 	})

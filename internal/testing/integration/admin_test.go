@@ -64,7 +64,7 @@ func (c *testCluster) moveRegion(index int, nodeIndexes ...int) {
 	require.ElementsMatch(c.t, addresses, c.listRegions()[index].Voters)
 }
 
-func TestSplitInTheMiddle(t *testing.T) {
+func TestSplitInTheMiddleAndMerge(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{StorageNodeCount: 1})
 	c.requireAdminCommand("region", "split", "--key", hex.EncodeToString(getKey("row")))
@@ -82,6 +82,12 @@ func TestSplitInTheMiddle(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, string(start[1:]), "row450")
 	require.Less(t, string(start[1:]), "row550")
+	require.Equal(t, values, readValues(t, c.client, "row"))
+
+	_, err = c.runAdminCommand("region", "merge", strconv.FormatUint(c.listRegions()[1].ID, 10))
+	require.ErrorContains(t, err, "no left neighbor")
+	c.requireAdminCommand("region", "merge", id, strconv.FormatUint(c.listRegions()[3].ID, 10))
+	require.Len(t, c.listRegions(), 2)
 	require.Equal(t, values, readValues(t, c.client, "row"))
 }
 

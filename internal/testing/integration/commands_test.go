@@ -213,7 +213,7 @@ func TestInvalidCommandsFail(t *testing.T) {
 	_, port, _ := net.SplitHostPort(address)
 	storage := "storage --data-dir " + directory + " --listen "
 	for command, expected := range map[string]string{
-		"region merge":                                 `unknown command "merge"`,
+		"region erase":                                 `unknown command "erase"`,
 		"status --verbose":                             "unknown flag: --verbose",
 		"status --log-level loud":                      "--log-level must be",
 		"status --join localhost":                      "--join takes host:port",

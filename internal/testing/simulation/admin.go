@@ -89,6 +89,22 @@ func (w *world) splitRegions(keys ...[]byte) {
 	w.requireSuccess("split regions", w.admin.SplitRegions(keys, recoveryTimeout))
 }
 
+// trySplit splits at random keys, at which placement may or may not merge again.
+func (w *world) trySplit() error {
+	keys := [][]byte{w.drawSplitKey(), w.drawSplitKey()}[:choose(w, 1, 2)]
+	w.logger.Info("split", "keys", keys)
+	return choose(w, w.admin.SplitRegions, w.admin.PresplitRegions)(keys, adminTimeout)
+}
+
+func (w *world) tryMerge(regionID uint64, timeout time.Duration) error {
+	w.logger.Info("merge", "region", regionID)
+	return w.admin.MergeRegion(regionID, timeout)
+}
+
+func (w *world) mergeRegion(regionID uint64) {
+	w.requireSuccess("merge a region", w.tryMerge(regionID, recoveryTimeout))
+}
+
 // tryMove gives a region the voters, the first of which leads it.
 func (w *world) tryMove(regionID uint64, timeout time.Duration, voters ...*node) error {
 	var storeIDs []uint64
@@ -118,22 +134,22 @@ func (w *world) activateCatalog() {
 	w.history.Activations = append(w.history.Activations, history.Activation{Time: w.Now(), CatalogVersion: version})
 }
 
-// startAdministration splits, moves and deploys at random, whatever else happens, until stop is called.
+// startAdministration splits, merges, moves and deploys at random, whatever else happens, until stop is called.
 func (w *world) startAdministration(maxInterval time.Duration) (stop func()) {
 	return w.startLoop(func() {
 		w.sleepBetween(0, maxInterval)
 		if !w.refreshStatus() || len(w.status.Regions) == 0 {
 			return
 		}
-		// Splits and moves may fail during a fault; the checkers judge what they did.
+		// Splits, merges and moves may fail during a fault; the checkers judge what they did.
 		var err error
-		switch w.Random.IntN(8) {
+		switch w.Random.IntN(10) {
 		case 0:
 			w.activateCatalog()
 		case 1, 2:
-			keys := [][]byte{w.drawSplitKey(), w.drawSplitKey()}[:choose(w, 1, 2)]
-			w.logger.Info("split", "keys", keys)
-			err = w.admin.SplitRegions(keys, adminTimeout)
+			err = w.trySplit()
+		case 3, 4:
+			err = w.tryMerge(choose(w, w.status.Regions...).Region.Id, adminTimeout)
 		default:
 			err = w.tryMove(choose(w, w.status.Regions...).Region.Id, adminTimeout, w.drawNodes(w.config.replicationFactor)...)
 		}

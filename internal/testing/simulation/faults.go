@@ -222,12 +222,17 @@ func (w *world) runOverlappingFaults() {
 	}
 }
 
-// runFaultsDuringChanges keeps regions splitting and moving, and hits the nodes in the middle of it.
+// runFaultsDuringChanges keeps regions splitting, merging and moving, and hits the nodes in the middle of it.
 func (w *world) runFaultsDuringChanges() {
 	defer w.startAdministration(20 * time.Millisecond)()
 	defer w.beginOutage(history.Outage{})()
+	w.injectFaultsAt(membershipChanges, membershipChanges, splitCommands, snapshotChunks, votes, freezeCommands, mergeCommands)
+}
+
+// injectFaultsAt hits the senders and the recipients of kinds for some seconds.
+func (w *world) injectFaultsAt(kinds ...messageKind) {
 	injectFault := func() {
-		kind := choose(w, membershipChanges, membershipChanges, splitCommands, snapshotChunks, votes)
+		kind := choose(w, kinds...)
 		from, to := w.waitForMessage(messageFilter{kind: kind}, time.Second)
 		if index := slices.Index(w.listNodeAddresses(), choose(w, from, from, to)); index >= 0 {
 			w.sleepBetween(0, choose(w, 0, 0, 3*w.config.syncDelay))

@@ -48,6 +48,10 @@ func newEntryKind(name string, isMatch func(*wire.LogEntry) bool) messageKind {
 	}}
 }
 
+func newCommandKind(name string, isMatch func(*format.Command) bool) messageKind {
+	return newEntryKind(name, func(entry *wire.LogEntry) bool { return slices.ContainsFunc(listCommands(entry), isMatch) })
+}
+
 var (
 	stampRequests     = newBodyKind[*wire.Message_TimestampsRequest]("timestamp requests")
 	stampReplies      = newBodyKind[*wire.Message_Timestamps]("timestamps")
@@ -82,16 +86,22 @@ var (
 	tooOldAnswers     = messageKind{"answers of TOO_OLD", func(message *wire.Message) bool {
 		return message.GetRecoveryAnswer().GetState().GetState() == wire.TransactionState_TOO_OLD
 	}}
-	splitCommands = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
-		return slices.ContainsFunc(listCommands(entry), func(command *format.Command) bool {
-			return command.GetSplit() != nil || command.GetSplitWithPrepares() != nil
-		})
+	splitCommands = newCommandKind("split commands", func(command *format.Command) bool {
+		return command.GetSplit() != nil || command.GetSplitWithPrepares() != nil
 	})
+	freezeCommands = newCommandKind("freeze commands", func(command *format.Command) bool { return command.GetFreeze() != nil })
+	thawCommands   = newCommandKind("thaw commands", func(command *format.Command) bool { return command.GetThaw() != nil })
+	mergeCommands  = newCommandKind("merge commands", func(command *format.Command) bool { return command.GetMerge() != nil })
+	freezeAcks     = messageKind{"freeze acknowledgements", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetFrozenAttempts()) > 0 }}
+	mergeSteps     = newBodyKind[*wire.Message_MergeStep]("merge steps")
+	mergeCommits   = messageKind{"requests to commit a merge", func(message *wire.Message) bool { return message.GetMergeStep().GetKind() == wire.MergeStep_COMMIT }}
+	operations     = newBodyKind[*wire.Message_Operation]("operations")
 
 	messageKinds = []messageKind{
 		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
 		recoveryAnswers, reservations, leaseRenewals, watermarks, routes, intentPolls, intentFrames, changeRequests, changeReplies,
 		peerBatches, appends, appendReplies, votes, confirmations, snapshotChunks, membershipChanges, splitCommands,
+		freezeCommands, freezeAcks, mergeSteps, mergeCommands,
 	}
 )
 

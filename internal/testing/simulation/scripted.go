@@ -89,6 +89,16 @@ var scriptedScenarios = []scenario{
 	{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove},
 	{"long-outage-with-locks", useLongOutage, runLongOutageWithLocks},
 	{"interrupted-snapshots", useSlowSnapshots, runInterruptedSnapshots},
+	{"merges-under-load", nil, runMergesUnderLoad},
+	{"automatic-merges", useAutomaticMerges, runAutomaticMerges},
+	{"faults-during-merges", useAutomaticMerges, runFaultsDuringMerges},
+	{"merge-after-abort", useFixedLayout, runMergeAfterAbort},
+	{"merge-races-abort", useFixedLayout, runMergeRacesAbort},
+	{"merge-with-slow-target", useSmallLimits, runMergeWithSlowTarget},
+	{"merge-skipped-by-snapshot", useShortLogs, runMergeSkippedBySnapshot},
+	{"merge-beside-doubt", useShortRetention, runMergeBesideDoubt},
+	{"merge-with-lagging-leader", useScriptedCommits, runMergeWithLaggingLeader},
+	{"stale-leader-merge", useScriptedCommits, runStaleLeaderOfSource},
 }
 
 // useNoSplitsBySize selects the default sizes, which no run reaches.

@@ -136,7 +136,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		MaxHistoryBytes:          choose(w, 0, 8<<10),
 		TransactionRetention:     choose(w, time.Second, 2*time.Second),
 		VersionRetention:         choose(w, time.Second, 2*time.Second),
-		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second},
+		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second, MergeDelay: choose(w, 0, 500*time.Millisecond)},
 	}
 	tuning.SnapshotPieceBytes, tuning.MaxBucketBytes = tuning.SnapshotChunkBytes, uint64(tuning.SnapshotChunkBytes)
 	return tuning
@@ -218,6 +218,7 @@ func (w *world) checkRecovery() {
 	w.requireProgress(kv.KeySpace)
 	w.stopSubscribers()
 	w.checkReplicas()
+	w.waitUntil("no store has the state of an absorbed region", func() bool { return w.refreshStatus() && !w.hasStateKey(w.isOfAbsorbedRegion) })
 	w.waitUntil("servers forget closed subscriptions", func() bool {
 		return !slices.ContainsFunc(w.servers, func(s *server) bool { return !s.isIdle() })
 	})

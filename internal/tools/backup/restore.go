@@ -147,7 +147,7 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	if err := r.client.ExpireRequests(floors, r.getTimeout()); err != nil {
 		return err
 	}
-	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {
+	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.PresplitRegions(manifest.RegionStarts, timeout) }); err != nil {
 		return err
 	}
 	if err := r.visitChunks(ctx, "writing chunks", location, manifest.Chunks, r.writePairs); err != nil {

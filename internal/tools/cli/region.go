@@ -19,10 +19,11 @@ import (
 )
 
 func newRegionCommand() *cobra.Command {
-	return newGroupCommand("region", "List, split and move regions",
+	return newGroupCommand("region", "List, split, merge and move regions",
 		newReportCommand("list", "List the regions in key order",
 			(*adminSession).getHealth, func(cluster *health.Cluster) any { return cluster.Regions }, printRegions),
 		newRegionSplitCommand(),
+		newRegionMergeCommand(),
 		newRegionMoveCommand(),
 	)
 }
@@ -74,6 +75,33 @@ func (s *adminSession) getRegion(text string) (*wire.Status, *wire.Region, error
 		return nil, nil, fmt.Errorf("there is no region %d; see \"readset region list\"", id)
 	}
 	return status, report.Region, nil
+}
+
+func newRegionMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge REGION...",
+		Short: "Merge each region into the region before it in key order, which undoes a split",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return makeAdminCommand(command, 30*time.Minute, func(session *adminSession, arguments []string) error {
+		var regionIDs []uint64
+		for _, text := range arguments {
+			_, region, err := session.getRegion(text)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(regionIDs, region.Id) {
+				regionIDs = append(regionIDs, region.Id)
+			}
+		}
+		for _, regionID := range regionIDs {
+			if err := session.MergeRegion(regionID, session.getRemainingTimeout()); err != nil {
+				return err
+			}
+			session.printLine("Region %d has merged into the region before it.", regionID)
+		}
+		return nil
+	})
 }
 
 func newRegionMoveCommand() *cobra.Command {

@@ -56,6 +56,7 @@ func newStorageCommand() *cobra.Command {
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&s.node.Tuning.Placement.MergeDelay, "merge-delay", placement.DefaultMergeDelay, "how long after its last split a small and idle region may merge with a neighbor")
 	flags.DurationVar(&s.node.Tuning.RequestRetention, "request-retention", 0, "how long after its creation a request can be retried (default 24h)")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
 	flags.IntVar(&s.node.Tuning.OracleRelayCount, "oracle-relays", 0, "storage nodes that relay requests to the timestamp oracle, or -1 for none (default: the square root of the number of nodes, from 100 nodes on)")
@@ -71,8 +72,8 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	}
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
-	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 {
-		return errors.New("--version-retention, --request-retention and --repair-delay must not be negative")
+	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 || tuning.Placement.MergeDelay < 0 {
+		return errors.New("--version-retention, --request-retention, --repair-delay and --merge-delay must not be negative")
 	}
 	if version := s.node.MaxClusterVersion; version < clusterversion.Initial || version > clusterversion.Latest {
 		return fmt.Errorf("--max-cluster-version is %d; this binary supports versions %d to %d", version, clusterversion.Initial, clusterversion.Latest)

@@ -35,6 +35,21 @@ func TestEachRuleOfReplicasIsNeeded(t *testing.T) {
 	}
 }
 
+func TestChainOfThreeMergesInAnyOrder(t *testing.T) {
+	model.RequireSafe(t, &chainProtocol{maxAbortCount: 1}, goalAbsorbedTarget, goalWholeChain)
+}
+
+func TestEachRuleOfChainsIsNeeded(t *testing.T) {
+	for defect, expected := range map[defect]model.Property{
+		acknowledgeBeforeTarget: oneSkippedMerge,
+		frozenTargetMerges:      localSource,
+		noticeDestroysSource:    localSource,
+		absorberSilent:          slowStoreCaughtUp,
+	} {
+		t.Run(string(defect), func(t *testing.T) { model.RequireViolation(t, &chainProtocol{defect: defect}, expected) })
+	}
+}
+
 func TestTransactionHasOneOutcome(t *testing.T) {
 	model.RequireSafe(t, &transactionProtocol{participants: allRegions}, goalAbsorbedCommit, goalAbsorbedRefusal)
 	model.RequireSafe(t, &transactionProtocol{participants: model.NewSet(targetID, sourceID)}, goalAbsorbedCommit, goalAbsorbedRefusal)

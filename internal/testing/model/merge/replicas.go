@@ -1,7 +1,7 @@
 // Package merge models how a region, the target, absorbs its right neighbor, the source. journal/merges.md has the protocol.
 //
-// replicaProtocol checks that the two logs agree on each attempt, and that a slow replica ends with the right rows. The other models
-// therefore take a freeze, a thaw and a merge for one step each: transactionProtocol checks prepares, refusals and outcomes, and
+// replicaProtocol checks that the two logs agree on each attempt, and that a slow replica ends with the right rows.
+// chainProtocol checks a region that is a source and a target at once. The other models therefore take a freeze, a thaw and a merge for one step each: transactionProtocol checks prepares, refusals and outcomes, and
 // summaryProtocol checks request records and frontiers.
 package merge
 

@@ -386,7 +386,7 @@ func countVoters(region testbed.Region, nodes []*testbed.Node) (count int) {
 	return count
 }
 
-// splitAndMove splits and moves regions at keys that the traffic writes, one after another.
+// splitAndMove splits and moves regions at keys that the traffic writes, one after another. It merges every second region again.
 func (i *injection) splitAndMove(ctx context.Context) error {
 	count := 0
 	for deadline := time.Now().Add(i.options.FaultDuration); time.Now().Before(deadline) && ctx.Err() == nil; count++ {
@@ -399,8 +399,13 @@ func (i *injection) splitAndMove(ctx context.Context) error {
 		if err := errors.Join(i.regions.SplitAt(keyRange), i.regions.MoveRandomly(i.random, keyRange)); err != nil {
 			return err
 		}
+		if count%2 == 0 {
+			if err := i.regions.MergeAt(keyRange); err != nil {
+				return err
+			}
+		}
 	}
-	i.addDetail("%d of each", count)
+	i.addDetail("%d of each, and %d merges", count, (count+1)/2)
 	return nil
 }
 

@@ -306,6 +306,20 @@ func (r *Regions) SplitAt(keyRange workload.KeyRange) error {
 	return r.client.SplitRegions([][]byte{r.keys.encodeRange(keyRange).Start}, adminTimeout)
 }
 
+// MergeAt undoes SplitAt.
+func (r *Regions) MergeAt(keyRange workload.KeyRange) error {
+	status, err := r.client.GetStatus(adminTimeout)
+	if err != nil {
+		return err
+	}
+	key := r.keys.encodeRange(keyRange).Start
+	index := slices.IndexFunc(status.Regions, func(report *wire.RegionReport) bool { return bytes.Equal(report.Region.Start, key) })
+	if index < 0 {
+		return fmt.Errorf("none of the %d regions in the status starts at key %q", len(status.Regions), key)
+	}
+	return r.client.MergeRegion(status.Regions[index].Region.Id, adminTimeout)
+}
+
 // MoveRandomly moves the region that holds the start of keyRange to random stores, and picks its leader.
 func (r *Regions) MoveRandomly(random *rand.Rand, keyRange workload.KeyRange) error {
 	status, err := r.ReadStatus()

@@ -1,0 +1,97 @@
+package region
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/format"
+)
+
+// newNeighbors returns the two parts of a split, and the command that freezes the right part.
+func newNeighbors(t *testing.T, target *State) (source *State, freeze *format.Command) {
+	source = splitState(t, target, [][]byte{[]byte("m")}, nil)[0]
+	source.WriteCheckpoint()
+	attempt := &format.MergeAttempt{TargetId: target.Region.Id, TargetGeneration: target.Region.Generation, SourceId: source.Region.Id}
+	return source, &format.Command{Body: &format.Command_Freeze{Freeze: &format.Freeze{Attempt: attempt, SourceGeneration: source.Region.Generation}}}
+}
+
+func absorbState(target, source *State) {
+	source.Detach()
+	target.Absorb(source, &format.Merge{MaxJoinedBucketBytes: 100})
+	target.WriteCheckpoint()
+}
+
+func TestFrozenRegionChangesNothingThatItsTargetAbsorbs(t *testing.T) {
+	source, freeze := newNeighbors(t, newState())
+	_, failure := applyCommand(source, freeze)
+	require.Nil(t, failure)
+	source.WriteCheckpoint()
+	source = Load(source.disk, source.Region.Id)
+	id := format.NewTransactionID(kv.TransactionID{SnapshotTimestamp: 5})
+	for _, command := range []*format.Command{
+		freeze,
+		{Body: &format.Command_Prepare{Prepare: &format.Prepare{Id: id, Timestamp: 6, PartCount: 1}}},
+		{Body: &format.Command_Refuse{Refuse: id}},
+		{Body: &format.Command_Resolve{Resolve: &format.Resolve{Id: id}}},
+		{Body: &format.Command_Collect{Collect: &format.Collect{Floors: &format.Floors{Version: 1}}}},
+		{Body: &format.Command_Split{Split: &format.Split{Generation: source.Region.Generation, Keys: [][]byte{[]byte("n")}}}},
+		{Body: &format.Command_Merge{Merge: &format.Merge{Attempt: &format.MergeAttempt{TargetGeneration: source.Region.Generation}}}},
+		{Body: &format.Command_AbortMerge{AbortMerge: &format.MergeAttempt{TargetGeneration: source.Region.Generation}}},
+	} {
+		_, failure = applyCommand(source, command)
+		require.NotNil(t, failure, "%v", command)
+	}
+	require.False(t, source.ApplyMembership(&wire.Region{Generation: source.Region.Generation + 1}))
+	otherAttempt := freeze.GetFreeze().Attempt.CloneVT()
+	otherAttempt.TargetGeneration--
+	applyCommand(source, &format.Command{Body: &format.Command_Thaw{Thaw: otherAttempt}})
+	require.NotNil(t, source.Freeze)
+	applyCommand(source, &format.Command{Body: &format.Command_Thaw{Thaw: freeze.GetFreeze().Attempt}})
+	require.Nil(t, source.Freeze)
+}
+
+func TestRegionWithAPrepareDoesNotFreeze(t *testing.T) {
+	source, freeze := newNeighbors(t, newState())
+	require.Nil(t, source.ApplyPrepare(&format.Prepare{Id: &format.TransactionID{SnapshotTimestamp: 5}, Timestamp: 6, PartCount: 1, Participants: []*format.Participant{{RegionId: 9}}}))
+	_, failure := applyCommand(source, freeze)
+	require.Equal(t, wire.Failure_CONFLICT, failure.GetCode())
+}
+
+func TestMergedStateHasTheHigherFloorsAndJoinsOnlySmallBuckets(t *testing.T) {
+	for sourceByteCount, expectedBucketCount := range map[uint64]int{40: 1, 60: 2} {
+		target := newState()
+		source, _ := newNeighbors(t, target)
+		target.Floors = &format.Floors{Transaction: 1, Version: 20, RequestMillis: 3, UnrecordedRequestMillis: 4}
+		source.Floors = &format.Floors{Transaction: 10, Version: 2, RequestMillis: 30, UnrecordedRequestMillis: 40}
+		source.Region.Generation, source.Applied.MaxCommitTimestamp, source.Applied.MaxLegacyRequestMillis, source.AbsorbedIDs = 9, 50, 60, []uint64{1000}
+		target.Buckets[0].MeasuredByteCount, source.Buckets[0].UnmeasuredByteCount = 50, sourceByteCount
+		absorbState(target, source)
+		merged := Load(target.disk, target.Region.Id)
+		floors := merged.Floors
+		require.Equal(t, []uint64{10, 20, 61, 40}, []uint64{floors.Transaction, floors.Version, floors.RequestMillis, floors.UnrecordedRequestMillis})
+		require.Equal(t, []uint64{10, 50, 50 + sourceByteCount}, []uint64{merged.Region.Generation, merged.Applied.MaxCommitTimestamp, merged.GetByteCount()})
+		require.Equal(t, []uint64{source.Region.Id, 1000}, merged.AbsorbedIDs)
+		require.Len(t, merged.Buckets, expectedBucketCount)
+	}
+}
+
+func TestAbsorbedChildNoLongerHoldsBackTheWatermark(t *testing.T) {
+	target := newState()
+	source, _ := newNeighbors(t, target)
+	target.outcomes.add(kv.TransactionID{SnapshotTimestamp: 5}, 6, []*format.Participant{{RegionId: source.Region.Id, IsChild: true}})
+	absorbState(target, source)
+	target.DropOutcomes(getZeroWatermark, getZeroWatermark)
+	resolved, _ := target.LimitWatermark(Watermark{Timestamp: 100})
+	require.EqualValues(t, 100, resolved.Timestamp)
+}
+
+func TestMergeOutdatesTheLookupsOfTheTarget(t *testing.T) {
+	target := newState()
+	source, _ := newNeighbors(t, target)
+	lookup := target.StartLookup([]*format.RequestRecord{newRecord("n", 5)}, nil)
+	absorbState(target, source)
+	require.True(t, lookup.IsOutdated)
+}
