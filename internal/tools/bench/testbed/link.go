@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,8 @@ func ImpairLinks(ctx context.Context, hosts, peers netip.Prefix, conditions Link
 		return nil, fmt.Errorf("create the TUN device that slow links need: %w", err)
 	}
 	t := &tunnel{device: device, startTime: time.Now()}
+	// A thread keeps its processor during a short sleep, so with few processors none would be left to read the device.
+	processorCount := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + queueCount)
 	var running sync.WaitGroup
 	for index := range t.queues {
 		t.queues[index] = btree.NewBTreeG(func(a, b packet) bool {
@@ -99,6 +102,7 @@ func ImpairLinks(ctx context.Context, hosts, peers netip.Prefix, conditions Link
 		t.isClosed.Store(true)
 		_ = device.Close()
 		running.Wait()
+		runtime.GOMAXPROCS(processorCount)
 	}
 	// The rule of priority 0, which delivers all loopback addresses directly, gives way to these.
 	rules := []string{
