@@ -92,3 +92,11 @@ on a machine that ran nothing else, in alternating runs of 8 s, during which the
 
 Storage used 1.55 to 1.61 cores before, and 1.59 to 1.63 after. Removing the pacer would lose [its gain on separate machines](commit-path.md). At their 2 ms, the interval
 can still reach 8 ms, which a unit test checks; no run on separate machines has repeated that gain.
+
+## The base round trip
+
+The base was the minimum since the connection opened, and rose by 0.1 ms a second. `dispatch --round-trip 2ms` adds its delay after the nodes have connected, so for 20 s the pacer took
+that delay for a queue, and spaced writes by up to 2 ms. A change of route does the same to a real link. The stage histograms showed it: a timestamp took 4.5 ms over round trips of 2.6 ms.
+
+The base is now the minimum of the last two windows, each of at least 1 s and 128 samples. At scale 0.01 on 4 cores of a busy machine, claim p50 was 26.6, 27.3 and 28.4 ms before, and 19.8 and 22.8 after.
+So a part of the 26 to 34 ms in [claim-round-trips.md](claim-round-trips.md) was this. A queue that never empties for two windows now counts as the route; no run on separate machines has checked that.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -13,8 +14,10 @@ const (
 	// maxPacingRoundTripCount bounds the interval by the base round trip. The queue of a fast link is the peers' wait for a
 	// processor, which pacing only adds to, so a link with a base below 250 µs is never paced.
 	maxPacingRoundTripCount = 4
-	// The base round trip rises by this fraction of the time that passes, so that a longer route is not taken for a queue.
-	baseDriftDivisor = 10_000
+	// The base round trip is the minimum of the current and the previous window, so that a longer route is soon not taken for a
+	// queue. A window has at least this duration and this many samples, of which some find the queues empty.
+	minWindowDuration    = time.Second
+	minWindowSampleCount = 128
 	// maxEchoDelay bounds the error that the drift between two clocks adds to a round trip. One that is too short lowers the base.
 	maxEchoDelay = time.Second
 )
@@ -28,11 +31,28 @@ var pacerEpoch = time.Now()
 type pacer struct {
 	observeRoundTrip func(seconds float64)
 
-	mutex                   sync.Mutex
-	peerClock               uint32 // 0 once it has been echoed
-	arrivalTime, sampleTime time.Duration
-	base, queueDelay        time.Duration
-	writeTime               time.Duration
+	mutex                  sync.Mutex
+	peerClock              uint32 // 0 once it has been echoed
+	arrivalTime, writeTime time.Duration
+	base                   baseRoundTrip
+	queueDelay             time.Duration
+}
+
+// baseRoundTrip is the round trip of a link without queues.
+type baseRoundTrip struct {
+	previousMinimum, currentMinimum time.Duration // 0 without a sample
+	windowStart                     time.Duration
+	sampleCount                     int
+}
+
+// addSample returns the base round trip.
+func (b *baseRoundTrip) addSample(roundTrip, now time.Duration) time.Duration {
+	if b.sampleCount >= minWindowSampleCount && now-b.windowStart >= minWindowDuration {
+		*b = baseRoundTrip{previousMinimum: b.currentMinimum, windowStart: now}
+	}
+	b.sampleCount++
+	b.currentMinimum = min(cmp.Or(b.currentMinimum, roundTrip), roundTrip)
+	return min(cmp.Or(b.previousMinimum, roundTrip), b.currentMinimum)
 }
 
 // toClock returns microseconds that wrap around, and are never 0.
@@ -68,10 +88,8 @@ func (p *pacer) recordArrival(peerClock, echo uint32, now time.Duration) {
 	}
 	roundTrip := max(time.Duration(int32(toClock(now)-echo)), 1) * time.Microsecond
 	p.observeRoundTrip(roundTrip.Seconds())
-	if p.base += (now - p.sampleTime) / baseDriftDivisor; p.sampleTime == 0 || roundTrip < p.base {
-		p.base = roundTrip
-	}
+	base := p.base.addSample(roundTrip, now)
 	// One pause of either process must not pace the writes that follow it.
-	sample := min(roundTrip-p.base, 2*p.queueDelay+minPacingInterval, maxPacingInterval, maxPacingRoundTripCount*p.base)
-	p.queueDelay, p.sampleTime = p.queueDelay+(sample-p.queueDelay)/8, now
+	sample := min(roundTrip-base, 2*p.queueDelay+minPacingInterval, maxPacingInterval, maxPacingRoundTripCount*base)
+	p.queueDelay += (sample - p.queueDelay) / 8
 }

@@ -55,6 +55,12 @@ func TestIntervalIsBoundedByTheBaseRoundTrip(t *testing.T) {
 	}
 }
 
+func TestLongerRouteIsSoonNotTakenForAQueue(t *testing.T) {
+	link := newPacedLink()
+	link.exchange(200, 600*time.Microsecond)
+	require.Zero(t, link.exchange(2*minWindowSampleCount, 4*time.Millisecond))
+}
+
 func TestClockDriftDuringAnIdlePeriodPacesNoWrite(t *testing.T) {
 	const roundTrip, idleTime, drift = 3 * time.Millisecond, time.Minute, 3 * time.Millisecond
 	link := newPacedLink()
