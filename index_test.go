@@ -91,3 +91,74 @@ func TestIndexedPathThatWouldMissRowsIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected, path)
 	}
 }
+
+type offer struct {
+	ID      int                   `json:"id"`
+	State   state                 `json:"state"`
+	Rate    *float64              `json:"rate"`
+	Shipper readset.Field[string] `json:"shipper"`
+	At      *readset.Point        `json:"at"`
+}
+
+func TestAggregateGeoAndSearchIndexes(t *testing.T) {
+	app, f := readset.NewApp(), &fixture{t: t}
+	app.Version = "1"
+	offers := readset.NewTable[offer](app, "offers", "id")
+	totals, byShipper := offers.NewAggregateIndex("totals", []string{"state"}, "rate"), offers.NewSearchIndex("by_shipper", "shipper", "state")
+	byPosition := offers.NewGeoIndex("by_position", "at.latitude", "at.longitude", "state")
+	readset.Mutation(app, "test:run", func(ctx *readset.MutationContext, _ struct{}) (any, error) { return f.body(ctx) })
+	f.Node = catalogtest.StartApp(t, kvtest.NewStore(host.NewSystem()), app)
+	f.check(func(ctx *readset.MutationContext) {
+		for _, row := range []offer{
+			{ID: 1, State: "open", Rate: new(0.5), Shipper: readset.NewField("Acme LD-48213"), At: &readset.Point{Latitude: 41, Longitude: -87}},
+			{ID: 2, State: "done", Rate: new(2.0), Shipper: readset.NewField("Acme"), At: &readset.Point{Latitude: 42, Longitude: -87}},
+			{ID: 3, State: "open"},
+		} {
+			require.NoError(t, offers.Insert(ctx, &row))
+		}
+	})
+	f.check(func(ctx *readset.MutationContext) {
+		requireIDs := func(selection readset.Selection[offer], expected ...int) {
+			rows, err := selection.Take(5)
+			require.NoError(t, err)
+			require.Len(t, rows, len(expected))
+			for position, row := range rows {
+				require.Equal(t, expected[position], row.ID)
+			}
+		}
+		center := readset.Point{Latitude: 43, Longitude: -87}
+		requireIDs(byPosition.Near(ctx, center), 2, 1)
+		requireIDs(byPosition.Near(ctx, center).Eq("open"), 1)
+		requireIDs(byPosition.WithinRadius(ctx, center, 112_000), 2)
+		requireIDs(byPosition.Within(ctx, readset.Rectangle{South: 40, West: -90, North: 41, East: -80}), 1)
+		requireIDs(byShipper.Search(ctx, "acm"), 2, 1)
+		requireIDs(byShipper.Search(ctx, "48213").In("open", "done"), 1)
+		count, err := totals.Query(ctx).Eq("open").Count()
+		require.NoError(t, err)
+		require.Equal(t, 2, count)
+		sum, err := totals.Query(ctx).Gte("done").Sum("rate")
+		require.NoError(t, err)
+		require.InDelta(t, 2.5, sum, 0)
+		_, err = byShipper.Search(ctx, "a").Gt("open").First()
+		require.ErrorContains(t, err, "no bound")
+	})
+}
+
+// The entry of the row for the last term stays the same, and the function only copies the field.
+func TestSearchedFieldIsNotPatched(t *testing.T) {
+	a := newLiveApp(t)
+	byLabel := a.meters.NewSearchIndex("by_label", "label")
+	readset.Query(a.App, "meters:find", func(ctx *readset.QueryContext, _ struct{}) (labels []readset.Field[string], _ error) {
+		rows, err := byLabel.Search(ctx, "north pu").Take(5)
+		for _, row := range rows {
+			labels = append(labels, row.Label)
+		}
+		return labels, err
+	})
+	a.start(1 << 40)
+	a.mutate("meters:put", newMeter("north pump", 0))
+	getResult := a.subscribe(newCall("meters:find", "{}"))
+	require.Equal(t, `["north pump"]`, getResult())
+	a.mutate("meters:put", newMeter("south pump", 0))
+	require.NotContains(t, getResult(), "pump")
+}

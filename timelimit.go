@@ -117,3 +117,12 @@ func (s *timedSnapshot) Prefetch(keys [][]byte) error {
 }
 
 func (s *timedSnapshot) GetClock() *function.Clock { return s.inner.GetClock() }
+
+func (s *timedSnapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error {
+	chargedTime, err := s.checkTimeLimit()
+	if err != nil {
+		return err
+	}
+	defer s.endRead(chargedTime)
+	return s.inner.PrefetchRanges(spans, reverse, expectedCount)
+}

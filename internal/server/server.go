@@ -29,6 +29,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/dashboard"
+	"github.com/readset/readset/internal/server/fold"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/membership"
@@ -82,6 +83,7 @@ type Server struct {
 	cache     *cache.Cache
 	catalog   *catalog.Catalog
 	jobs      *job.Runner
+	folder    *fold.Folder
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 	dashboard *dashboard.Dashboard
@@ -131,6 +133,9 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
 	s.jobs = job.NewRunner(job.Config{Store: config.Store, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
+	s.folder = fold.New(fold.Config{
+		Store: config.Store, Cache: s.cache, Transactor: transactor, GetSchema: s.catalog.GetSchema, Registerer: config.Registry, Logger: config.Logger,
+	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval,
@@ -192,6 +197,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx, registration) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
+	tasks.Go(func() error { s.folder.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
 	tasks.Go(func() error { s.member.Run(ctx, s.gateway.DescribeServer); return nil })

@@ -30,6 +30,8 @@ const (
 	Expiry
 	// Merges lets a region absorb its right neighbor.
 	Merges
+	// IndexTypes means that every server maintains aggregate, geospatial and search indexes.
+	IndexTypes
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -210,9 +210,8 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 	if isShared {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if e != nil && c.log.floor.Timestamp <= own.timestamp && c.draftFill(e, covered) {
-			c.segments.replaceRange(c.mergeEmptyNeighbors(covered), &c.draft, s.level)
-			c.enforceMemoryLimit()
+		if e != nil {
+			c.installRange(covered, e, own.timestamp, s.level)
 		}
 		c.finishFlight(own)
 	}

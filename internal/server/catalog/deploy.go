@@ -114,6 +114,11 @@ func (c *Catalog) completeRelease(next release, current *record, definition sche
 	if err := merged.Verify(); err != nil {
 		return release{}, newRefusal("%v", err)
 	}
+	if name := merged.FindTypedIndex(); name != "" {
+		if err := c.checkClusterVersion(clusterversion.IndexTypes, "index "+name+", which is an aggregate, geospatial or search index,"); err != nil {
+			return release{}, err
+		}
+	}
 	if name := merged.FindExtendedIndex(); name != "" {
 		if err := c.checkClusterVersion(clusterversion.IndexKinds, "index "+name+", which is unique or has a nested or array field,"); err != nil {
 			return release{}, err

@@ -238,8 +238,10 @@ func (l *changeList) compareTables(subject string, previous, next schema.TableLa
 	l.compareFields(before.Fields, after.Fields, func(field schema.Field) string { return "field " + after.Name + "." + field.Name }, false)
 	getSubject := func(index schema.IndexDefinition) string { return "index " + after.Name + "." + index.Name }
 	compareByName(l, before.Indexes, after.Indexes, getSubject, func(subject string, previous, next schema.IndexDefinition) {
-		if !slices.Equal(previous.Fields, next.Fields) {
-			l.addChanged(subject, "is rebuilt on "+strings.Join(next.Fields, ", "), false)
+		if previous.Type != next.Type {
+			l.addChanged(subject, "becomes "+next.Type.Describe(), true)
+		} else if !slices.Equal(previous.Fields, next.Fields) || !slices.Equal(previous.ValueFields, next.ValueFields) {
+			l.addChanged(subject, "is rebuilt on "+strings.Join(slices.Concat(next.Fields, next.ValueFields), ", "), false)
 		}
 		if previous.IsUnique != next.IsUnique {
 			l.addChanged(subject, map[bool]string{true: "becomes unique", false: "stops being unique"}[next.IsUnique], previous.IsUnique)

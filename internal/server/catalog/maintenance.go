@@ -50,7 +50,7 @@ func (c *Catalog) maintain(ctx context.Context) {
 	}
 }
 
-// deleteUnused deletes older versions, dropped indexes and expired announcements. current must have no target. Snapshots
+// deleteUnused deletes older versions, dropped indexes, the markers of backfills and expired announcements. current must have no target. Snapshots
 // under the older versions still see them.
 func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
 	err := c.deleteOldVersions(current)
@@ -58,14 +58,17 @@ func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
 		return err
 	}
 	for _, id := range current.record.DroppedIndexIDs {
-		err = errors.Join(err, c.deleteIndex(ctx, current, id))
+		err = errors.Join(err, c.deleteSpan(ctx, current, getIndexSpan(id)))
+	}
+	for _, kind := range current.schema.ListAggregates() {
+		err = errors.Join(err, c.deleteSpan(ctx, current, kind.GetMarkerSpan()))
 	}
 	return errors.Join(err, c.deleteExpiredAnnouncements(current))
 }
 
-// deleteIndex runs on every server, and its deletes are blind: nothing writes a dropped index again.
-func (c *Catalog) deleteIndex(ctx context.Context, current *program, id uint64) error {
-	for span := getIndexSpan(id); span.Start != nil; {
+// deleteSpan runs on every server, and its deletes are blind: nothing writes an unused span again.
+func (c *Catalog) deleteSpan(ctx context.Context, current *program, span kv.Span) error {
+	for span.Start != nil {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -26,6 +26,8 @@ const (
 
 	// indexKindsFormatVersion is used only with an index that earlier releases would maintain wrongly, as after a restore.
 	indexKindsFormatVersion = 4
+	// indexTypesFormatVersion is likewise used only with an aggregate, geospatial or search index.
+	indexTypesFormatVersion = 5
 
 	storageTimeout = 10 * time.Second
 
@@ -113,8 +115,15 @@ func (r *release) findExtendedIndex() string {
 	return r.Layout.GetDefinition().FindExtendedIndex()
 }
 
+func (r *release) hasTypedIndex() bool {
+	return r != nil && r.Layout.GetDefinition().FindTypedIndex() != ""
+}
+
 // getFormatVersion returns the lowest format version that has the content of r.
 func (r *record) getFormatVersion() int {
+	if r.Active.hasTypedIndex() || r.Target.hasTypedIndex() {
+		return indexTypesFormatVersion
+	}
 	if r.Active.findExtendedIndex() != "" || r.Target.findExtendedIndex() != "" {
 		return indexKindsFormatVersion
 	}
@@ -202,9 +211,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	var decoded record
 	err = json.Unmarshal(encoded, &decoded)
-	if decoded.FormatVersion > indexKindsFormatVersion {
+	if decoded.FormatVersion > indexTypesFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
-			"only up to version %d; upgrade it", decoded.FormatVersion, indexKindsFormatVersion)
+			"only up to version %d; upgrade it", decoded.FormatVersion, indexTypesFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog record: %w", err)

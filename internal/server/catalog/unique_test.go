@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/index"
 )
 
 const duplicateMessage = `duplicate in unique index "sorted" of table "items": another row has the same "rate"`
@@ -153,6 +154,19 @@ func TestUniqueIndexNeedsTheClusterVersion(t *testing.T) {
 		c.store.SetClusterVersion(clusterversion.IndexKinds)
 		require.NoError(t, node.DeployGoApp(t.Context(), false))
 		require.Equal(t, 4, c.readRecord().FormatVersion, "an earlier release must refuse a backup with the index")
+	})
+}
+
+func TestAggregateIndexNeedsTheClusterVersion(t *testing.T) {
+	runWithVirtualClock(t, func(c *cluster) {
+		c.store.SetClusterVersion(clusterversion.IndexTypes - 1)
+		goApp := c.buildApp(newItemApp[item]("aggregate", "id", "rate"))
+		goApp.GetDefinition().Tables[0].Indexes[0].Type = index.Aggregate
+		node := c.startHookedNode(goApp, func(int) {})
+		require.ErrorContains(c, node.DeployGoApp(c.Context(), false), "index items.sorted")
+		c.store.SetClusterVersion(clusterversion.IndexTypes)
+		require.NoError(c, node.DeployGoApp(c.Context(), false))
+		require.Greater(c, c.readRecord().FormatVersion, 4, "an earlier release must refuse a backup with the index")
 	})
 }
 

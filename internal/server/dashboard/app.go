@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -30,6 +31,9 @@ type indexDescription struct {
 	Fields     []fieldDescription `json:"fields"` // an array field has the type of its elements
 	IsUnique   bool               `json:"unique"`
 	ArrayField string             `json:"arrayField,omitempty"`
+	Type       index.Type         `json:"type,omitempty"`
+	// ValueFields are summed, located or searched.
+	ValueFields []string `json:"valueFields,omitempty"`
 }
 
 type functionDescription struct {
@@ -70,7 +74,10 @@ func describeTable(table *schema.Table) tableDescription {
 }
 
 func describeIndex(index *schema.Index) indexDescription {
-	described := indexDescription{Name: index.Name, IsUnique: index.IsUnique}
+	described := indexDescription{Name: index.Name, IsUnique: index.IsUnique, Type: index.Type}
+	for _, field := range index.ValueFields {
+		described.ValueFields = append(described.ValueFields, field.Name)
+	}
 	for _, field := range index.Fields {
 		validator, _ := field.Type.(*schema.Validator)
 		described.Fields = append(described.Fields, fieldDescription{field.Name, validator.Type, field.Kinds.Has(value.Absent)})

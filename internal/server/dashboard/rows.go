@@ -3,11 +3,16 @@ package dashboard
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math"
 	"strconv"
+	"strings"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/index/geo"
+	"github.com/readset/readset/internal/server/index/search"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -27,9 +32,9 @@ type listRowsQuery struct {
 }
 
 type listRowsArguments struct {
-	Table, Index, Cursor, TargetCursor string
-	Equal                              []value.Tree
-	Descending                         bool
+	Table, Index, Cursor, TargetCursor, Search string
+	Equal                                      []value.Tree
+	Descending                                 bool
 }
 
 var listRowsValidator = &schema.Validator{Type: schema.TypeObject, Fields: []schema.Field{
@@ -37,6 +42,7 @@ var listRowsValidator = &schema.Validator{Type: schema.TypeObject, Fields: []sch
 	{Name: "index", Validator: &schema.Validator{Type: schema.TypeString}},
 	{Name: "cursor", Validator: &schema.Validator{Type: schema.TypeString}},
 	{Name: "targetCursor", Validator: &schema.Validator{Type: schema.TypeString}, IsOptional: true},
+	{Name: "search", Validator: &schema.Validator{Type: schema.TypeString}, IsOptional: true}, // a text, or "latitude, longitude"
 	{Name: "equal", Validator: &schema.Validator{Type: schema.TypeArray, Element: &schema.Validator{Type: schema.TypeAny}}},
 	{Name: "descending", Validator: &schema.Validator{Type: schema.TypeBoolean}},
 }}
@@ -78,6 +84,16 @@ func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArgu
 		}
 		selection.Conditions = append(selection.Conditions, condition)
 	}
+	switch selection.Index.Type {
+	case index.Aggregate:
+		return encodeTotals(session, &selection)
+	case index.Search:
+		selection.Selector = search.Text(arguments.Search)
+	case index.Geo:
+		if selection.Selector, err = parseArea(arguments.Search); err != nil {
+			return nil, err
+		}
+	}
 	page := []byte(`{"rows":[`)
 	end, err := session.Paginate(&selection, table.PageRequest{ItemCount: rowPageSize, Cursor: arguments.Cursor}, func(row value.Row) (bool, error) {
 		page, err = source.AppendRowJSON(page, row)
@@ -97,4 +113,31 @@ func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArgu
 	page = strconv.AppendBool(append(value.CloseList(page, ']'), `,"hasGap":`...), hasGap)
 	page = value.AppendString(append(page, `,"continueCursor":`...), end.ContinueCursor)
 	return append(strconv.AppendBool(append(page, `,"isDone":`...), end.IsDone), '}'), nil
+}
+
+// parseArea selects every position for an empty text.
+func parseArea(text string) (any, error) {
+	if strings.TrimSpace(text) == "" {
+		return geo.Rectangle{South: -90, West: -180, North: 90, East: 180}, nil
+	}
+	circle := geo.Circle{MaxMeters: math.Inf(1)}
+	if _, err := fmt.Sscanln(strings.Replace(text, ",", " ", 1), &circle.Center.Latitude, &circle.Center.Longitude); err != nil {
+		return nil, errors.New("enter a latitude and a longitude in degrees, such as 41.88, -87.63")
+	}
+	return circle, nil
+}
+
+// encodeTotals returns a page with one row, which has the count and the sums of a range of an aggregate index.
+func encodeTotals(session *table.Session, selection *table.Query) ([]byte, error) {
+	count, err := session.Count(selection)
+	if err != nil {
+		return nil, err
+	}
+	totals := map[string]any{"count": count}
+	for _, field := range selection.Index.ValueFields {
+		if totals["sum of "+field.Name], err = session.Sum(selection, field.Name); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(map[string]any{"rows": []any{totals}, "hasGap": false, "continueCursor": "", "isDone": true})
 }

@@ -28,6 +28,8 @@ type Snapshot interface {
 	Prefetch(keys [][]byte) error
 	// GetClock returns the clock of the run, which starts at the timestamp of the snapshot.
 	GetClock() *Clock
+	// PrefetchRanges is Prefetch for the pairs with which a Scan of each span would start.
+	PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error
 }
 
 // Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous

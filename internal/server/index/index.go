@@ -1,5 +1,6 @@
 // Package index defines what every kind of index provides: the entries of a row, and the spans of a query. Entries are ordinary
-// keys, and spans are ordinary reads. So package table writes, backfills, scans and paginates all kinds alike.
+// keys, and spans are ordinary reads. So package table writes, backfills, scans and paginates the kinds alike. A Ranker chooses its
+// spans as it reads, and an aggregate index has deltas instead of entries.
 //
 // Each kind is a subpackage. schema.newIndexKind selects one for a declaration.
 package index
@@ -27,15 +28,34 @@ type Kind interface {
 	AppendSpans(dst []Span, selected Range) ([]Span, error)
 }
 
+// Type says which queries an index answers. It is stored in the catalog.
+type Type string
+
+// The types.
+const (
+	Ordered   Type = ""
+	Aggregate Type = "aggregate"
+	Geo       Type = "geo"
+	Search    Type = "search"
+)
+
+// Describe names the type in errors.
+func (t Type) Describe() string {
+	return map[Type]string{Ordered: "an ordered index", Aggregate: "an aggregate index", Geo: "a geospatial index", Search: "a search index"}[t]
+}
+
 // Descriptor is what a Kind knows of its index.
 type Descriptor struct {
 	Name      string
 	TableName string
 	Prefix    []byte // of every key
-	// Fields are the fields that a Range can name, in order: the declared fields, then the primary key unless IsUnique.
+	// Fields are the fields that a Range can name, in order: the declared fields, then the primary key in an Ordered index that is not unique.
 	Fields        []Field
 	DeclaredCount int // of Fields; 0 for the primary index
 	IsUnique      bool
+	Type          Type
+	// ValueFields are the fields that a type other than Ordered sums, locates or searches.
+	ValueFields []Field
 }
 
 // Field is a column, or a part of a column, by which an index sorts.
@@ -55,6 +75,18 @@ func (f *Field) GetColumn(fields []value.Value) value.Value {
 		return fields[f.ColumnID]
 	}
 	return value.Value{}
+}
+
+// GetValue returns a field that is no array.
+func (f *Field) GetValue(fields []value.Value) (value.Value, error) {
+	if len(f.Path) == 0 {
+		return f.GetColumn(fields), nil
+	}
+	tree, isFound, err := f.FindTree(fields)
+	if !isFound {
+		return value.Value{}, err
+	}
+	return value.ConvertTree(tree), nil
 }
 
 // FindTree follows Path in a composite column. It finds nothing if a step is not an object with that member.
@@ -77,6 +109,15 @@ func (f *Field) FindTree(fields []value.Value) (tree value.Tree, isFound bool, e
 
 // String names the index in errors.
 func (d *Descriptor) String() string { return fmt.Sprintf("index %q of table %q", d.Name, d.TableName) }
+
+// NewTypeError describes a query that needs another Type of index.
+func (d *Descriptor) NewTypeError() error {
+	usage := map[Type]string{
+		Ordered: "withIndex", Aggregate: "withAggregateIndex, and count or sum",
+		Geo: "withGeoIndex, and near or within", Search: "withSearchIndex and search",
+	}
+	return function.NewUsageError("%v is %s; query it with %s", d, d.Type.Describe(), usage[d.Type])
+}
 
 // DescribeDuplicate says that a row has the fields of otherRow in this unique index.
 func (d *Descriptor) DescribeDuplicate(otherRow string) string {

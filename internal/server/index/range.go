@@ -12,6 +12,8 @@ import (
 type Range struct {
 	Conditions   []Condition
 	Lower, Upper Bound
+	// Selector is what a Ranker searches for. Its package defines the types.
+	Selector any
 }
 
 // Operator says how a Condition matches its field.
@@ -22,6 +24,7 @@ const (
 	Equal    Operator = iota // the field equals Value
 	Contains                 // an element of the field equals Value
 	In                       // the field equals one of Values
+	Any                      // the field is unrestricted; only for a Ranker
 )
 
 // Condition restricts one field.
@@ -67,6 +70,8 @@ func (d *Descriptor) NewComponentError(fieldIndex int, component value.Value) er
 	switch {
 	case fieldIndex >= len(d.Fields) && d.IsUnique:
 		return function.NewUsageError("unique %v has only %d fields", d, len(d.Fields))
+	case fieldIndex >= len(d.Fields) && d.Type != Ordered:
+		return function.NewUsageError("%v has only %d fields to select by", d, len(d.Fields))
 	case fieldIndex >= len(d.Fields):
 		return function.NewUsageError("%v has only %d fields, with the primary key", d, len(d.Fields))
 	}

@@ -131,6 +131,10 @@ func (p *pass) Scan(span kv.Span, reverse bool, expectedCount int, visit func(ke
 	return p.read(func() error { return p.snapshot.Scan(span, reverse, expectedCount, visit) })
 }
 
+func (p *pass) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error {
+	return p.read(func() error { return p.snapshot.PrefetchRanges(spans, reverse, expectedCount) })
+}
+
 func (p *pass) Prefetch(keys [][]byte) error {
 	return p.read(func() error { return p.snapshot.Prefetch(keys) })
 }

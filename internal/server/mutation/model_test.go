@@ -96,7 +96,9 @@ type mapSnapshot map[string][]byte
 
 func (m mapSnapshot) Get(key []byte) ([]byte, error)            { return m[string(key)], nil }
 func (m mapSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return m.Get(key) }
-func (mapSnapshot) Prefetch([][]byte) error                     { return nil }
+func (mapSnapshot) PrefetchRanges([]kv.Span, bool, int) error   { return nil }
+
+func (mapSnapshot) Prefetch([][]byte) error { return nil }
 
 func (m mapSnapshot) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {
 	keys := slices.Sorted(maps.Keys(m))

@@ -25,6 +25,8 @@ func (s referenceSnapshot) GetClock() *function.Clock {
 	return &function.Clock{Timestamp: s.at.Timestamp}
 }
 
+func (s referenceSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+
 func (s referenceSnapshot) Prefetch([][]byte) error { return nil }
 
 func (s referenceSnapshot) Get(key []byte) (value []byte, err error) {

@@ -111,7 +111,7 @@ func (t *TableDefinition) verify() error {
 			return fmt.Errorf("index name %q is already in use", index.Name)
 		}
 		names = append(names, index.Name)
-		if err := errors.Join(verifyIdentifier(index.Name), t.verifyKey(index.Fields, false)); err != nil {
+		if err := errors.Join(verifyIdentifier(index.Name), t.verifyIndex(index)); err != nil {
 			return fmt.Errorf("index %q: %w", index.Name, err)
 		}
 	}

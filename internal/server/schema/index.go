@@ -7,23 +7,29 @@ import (
 	"strings"
 
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/index/aggregate"
 	"github.com/readset/readset/internal/server/index/array"
+	"github.com/readset/readset/internal/server/index/geo"
 	"github.com/readset/readset/internal/server/index/ordered"
+	"github.com/readset/readset/internal/server/index/search"
 	"github.com/readset/readset/internal/server/index/unique"
 	"github.com/readset/readset/internal/server/value"
 )
 
 // IndexDefinition declares an index that is ordered by Fields, then by the primary key. A field may be a path into objects,
-// such as "drop.zip", and one field may be an array.
+// such as "drop.zip", and one field may be an array. With another Type, Fields are those of a group, or the filter fields.
 type IndexDefinition struct {
-	Name     string   `json:"name"`
-	Fields   []string `json:"fields"`
-	IsUnique bool     `json:"unique,omitzero"`
+	Name     string     `json:"name"`
+	Fields   []string   `json:"fields"`
+	IsUnique bool       `json:"unique,omitzero"`
+	Type     index.Type `json:"type,omitzero"`
+	// ValueFields are the summed fields, the latitude and the longitude, or the searched field.
+	ValueFields []string `json:"valueFields,omitempty"`
 }
 
 // Equal compares everything but the names.
 func (d IndexDefinition) Equal(other IndexDefinition) bool {
-	return slices.Equal(d.Fields, other.Fields) && d.IsUnique == other.IsUnique
+	return slices.Equal(d.Fields, other.Fields) && d.IsUnique == other.IsUnique && d.Type == other.Type && slices.Equal(d.ValueFields, other.ValueFields)
 }
 
 // Index is the primary index, whose values are the rows, or a secondary index.
@@ -31,11 +37,19 @@ type Index struct {
 	index.Descriptor
 	Kind  index.Kind
 	Table *Table
-	// Columns hold the declared fields, and then the whole primary key. The entries of a row depend on nothing else.
+	// Columns hold the declared fields, the whole primary key, and then the value fields. The entries of a row depend on nothing else.
 	Columns []*Column
 }
 
 func newIndexKind(descriptor *index.Descriptor) index.Kind {
+	switch descriptor.Type {
+	case index.Aggregate:
+		return aggregate.New(descriptor)
+	case index.Geo:
+		return geo.Kind{Descriptor: descriptor}
+	case index.Search:
+		return search.Kind{Descriptor: descriptor}
+	}
 	var kind index.Kind = ordered.Kind{Descriptor: descriptor}
 	if fieldIndex := slices.IndexFunc(descriptor.Fields, isArrayField); fieldIndex >= 0 {
 		kind = array.Kind{Descriptor: descriptor, FieldIndex: fieldIndex}
@@ -51,13 +65,16 @@ func isArrayField(field index.Field) bool { return field.IsArray }
 // compileIndex requires the verified definition of t. The primary index declares no fields.
 func (t *Table) compileIndex(definition *TableDefinition, declared IndexDefinition, id uint64) *Index {
 	compiled := &Index{Table: t, Descriptor: index.Descriptor{
-		Name: declared.Name, TableName: t.Name, Prefix: GetIndexPrefix(id), DeclaredCount: len(declared.Fields), IsUnique: declared.IsUnique,
+		Name: declared.Name, TableName: t.Name, Prefix: GetIndexPrefix(id), DeclaredCount: len(declared.Fields), IsUnique: declared.IsUnique, Type: declared.Type,
 	}}
-	for fieldIndex, field := range definition.mustResolveFields(slices.Concat(declared.Fields, definition.getPrimaryKey())) {
+	keyNames := slices.Concat(declared.Fields, definition.getPrimaryKey())
+	for fieldIndex, field := range definition.mustResolveFields(slices.Concat(keyNames, declared.ValueFields)) {
 		columnName, _, _ := strings.Cut(field.Name, ".")
 		column := t.columnsByName[columnName]
 		field.ColumnID, compiled.Columns = column.ID, append(compiled.Columns, column)
-		if fieldIndex < len(declared.Fields) || !declared.IsUnique {
+		if fieldIndex >= len(keyNames) {
+			compiled.ValueFields = append(compiled.ValueFields, field)
+		} else if fieldIndex < len(declared.Fields) || !declared.IsUnique && declared.Type == index.Ordered {
 			compiled.Fields = append(compiled.Fields, field)
 		}
 	}
@@ -79,8 +96,9 @@ func (i *Index) AppendKey(dst []byte, fields []value.Value) []byte {
 
 // hasSameEntries reports whether an index of t has the same entries as an index of other, for a row that is valid in both tables.
 func (t *TableDefinition) hasSameEntries(declared IndexDefinition, other *TableDefinition, otherDeclared IndexDefinition) bool {
+	names := slices.Concat(declared.Fields, declared.ValueFields)
 	return declared.Equal(otherDeclared) &&
-		slices.IndexFunc(t.mustResolveFields(declared.Fields), isArrayField) == slices.IndexFunc(other.mustResolveFields(declared.Fields), isArrayField)
+		slices.IndexFunc(t.mustResolveFields(names), isArrayField) == slices.IndexFunc(other.mustResolveFields(names), isArrayField)
 }
 
 // FindExtendedIndex returns "table.index" for the first index that is unique or has a nested or array field, or else "".

@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/index/aggregate"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -21,6 +22,15 @@ type Backfill struct {
 
 	entries   []kv.Pair
 	exclusive []exclusiveEntry
+	counted   []countedRow
+}
+
+// countedRow is a row for an aggregate index.
+type countedRow struct {
+	kv.Pair
+	kind      *aggregate.Kind
+	markerKey []byte
+	fields    []value.Value
 }
 
 type exclusiveEntry struct {
@@ -48,6 +58,11 @@ func (b *Backfill) addEntries(row kv.Pair, fields []value.Value) error {
 	}
 	primaryKey := row.Key[len(b.Table.Primary.Prefix):]
 	for _, target := range b.Table.Change.NewIndexes {
+		if kind, isAggregate := target.Kind.(*aggregate.Kind); isAggregate {
+			b.counted = append(b.counted, countedRow{row, kind, kind.GetMarkerKey(primaryKey), fields})
+			b.ByteCount += len(row.Key) + len(row.Value) // which bounds its marker and its delta
+			continue
+		}
 		entries, err := target.Kind.AppendEntries(nil, fields, primaryKey)
 		if err != nil {
 			return err
@@ -92,5 +107,34 @@ func (b *Backfill) Finish(snapshot function.Snapshot) ([]kv.Pair, error) {
 		}
 		written[string(entry.Key)] = entry.Value
 	}
-	return b.entries, nil
+	return b.appendDeltas(b.entries, snapshot)
+}
+
+// appendDeltas counts the rows that no mutation or earlier batch has counted.
+func (b *Backfill) appendDeltas(writes []kv.Pair, snapshot function.Snapshot) ([]kv.Pair, error) {
+	keys := make([][]byte, len(b.counted))
+	for rowIndex, row := range b.counted {
+		keys[rowIndex] = row.markerKey
+	}
+	if err := snapshot.Prefetch(keys); err != nil {
+		return nil, err
+	}
+	changes, id := aggregate.Changes{}, aggregate.NewDeltaID()
+	for _, row := range b.counted {
+		marker, err := snapshot.Get(row.markerKey)
+		if err != nil {
+			return nil, err
+		}
+		if marker != nil {
+			continue
+		}
+		if err := row.kind.AddRow(changes, id, row.fields, 1); err != nil {
+			return nil, newRowViolation(b.Table, row.Value, err)
+		}
+		writes = append(writes, kv.Pair{Key: row.markerKey, Value: markerValue})
+	}
+	for key, delta := range changes {
+		writes = append(writes, kv.Pair{Key: []byte(key), Value: delta.Encode()})
+	}
+	return writes, nil
 }

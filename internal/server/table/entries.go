@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/index/aggregate"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -29,6 +30,13 @@ func (c *rowChange) affectsIndex(target *schema.Index) bool {
 func (s *Session) appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, change *rowChange, isBackfilling bool) ([]kv.Pair, error) {
 	for _, target := range indexes {
 		if !change.affectsIndex(target) {
+			continue
+		}
+		if kind, isAggregate := target.Kind.(*aggregate.Kind); isAggregate {
+			var err error
+			if pairs, err = s.appendDeltaWrites(pairs, kind, change, isBackfilling); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		oldEntries, entries, err := s.listEntries(target, change)

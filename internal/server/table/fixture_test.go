@@ -1,7 +1,6 @@
 package table
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -131,12 +130,18 @@ func (f *fixture) GetBeforeWrite(key []byte) ([]byte, error) { return f.Get(key)
 func (f *fixture) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {
 	require.Less(f.t, string(span.Start), string(span.End))
 	span = kv.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)}
-	keys := slices.Sorted(maps.Keys(f.pairs))
+	var keys []string
+	for key := range f.pairs {
+		if key >= string(span.Start) && key < string(span.End) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
 	if reverse {
 		slices.Reverse(keys)
 	}
 	for _, key := range keys {
-		if span.Contains([]byte(key)) && !visit([]byte(key), f.pairs[key]) {
+		if !visit([]byte(key), f.pairs[key]) {
 			if reverse {
 				span.Start = []byte(key)
 			} else {
@@ -148,6 +153,8 @@ func (f *fixture) Scan(span kv.Span, reverse bool, _ int, visit func(key, value 
 	f.reads = append(f.reads, span)
 	return f.failure
 }
+
+func (f *fixture) PrefetchRanges([]kv.Span, bool, int) error { return nil }
 
 func (f *fixture) Prefetch(keys [][]byte) error {
 	f.prefetchSizes = append(f.prefetchSizes, len(keys))

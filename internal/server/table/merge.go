@@ -47,6 +47,11 @@ func (it *Iterator) getBoundary(spanIndex int, last spanEntry) []byte {
 	return key
 }
 
+// estimateShare returns the number of entries that one span is likely to contribute. It grows with the batch, in case one span contributes everything.
+func (it *Iterator) estimateShare() int {
+	return min(it.batchSize, max(2*it.batchSize/len(it.spans), len(it.entries), minBatchSize))
+}
+
 // mergeBatch is scanBatch for any number of spans. It reads one entry at a time, so the read set of each span ends at its
 // first entry beyond the batch.
 func (it *Iterator) mergeBatch() error {
@@ -64,14 +69,21 @@ func (it *Iterator) mergeBatch() error {
 		if !hasKeys {
 			return nil
 		}
-		// Most spans contribute about their share. The share grows with the batch, in case one span contributes everything.
-		expectedCount := min(it.batchSize, max(2*it.batchSize/len(it.spans), len(it.entries), minBatchSize))
-		if err := it.session.call.Snapshot.Scan(remainder, it.descending, expectedCount, takeFirst); err != nil || head.Key == nil {
+		if err := it.session.call.Snapshot.Scan(remainder, it.descending, it.estimateShare(), takeFirst); err != nil || head.Key == nil {
 			return err
 		}
 		headIndex, _ := slices.BinarySearchFunc(heads, head, func(a, b spanEntry) int { return it.compare(b, a) })
 		heads = slices.Insert(heads, headIndex, head)
 		return nil
+	}
+	remainders := make([]kv.Span, len(it.spans))
+	for spanIndex := range it.spans {
+		remainders[spanIndex], _ = it.getRemainder(spanIndex, it.last)
+	}
+	if len(remainders) > 0 {
+		if err := it.session.prefetchRanges(remainders, it.descending, it.estimateShare()); err != nil {
+			return err
+		}
 	}
 	for spanIndex := range it.spans {
 		if err := readHead(spanIndex, it.last); err != nil {

@@ -1,13 +1,16 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
+	"slices"
 	"strings"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -67,7 +70,7 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 		}
 	}
 	s.call.Recorder.MarkKeys(iterator.firstRow)
-	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.last.Key) + iterator.getCursorSuffix()}, nil
+	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.getPosition()) + iterator.getCursorSuffix()}, nil
 }
 
 // getCursorSuffix names the direction, since the same key is another position in the opposite one.
@@ -81,6 +84,9 @@ func (it *Iterator) getCursorSuffix() string {
 }
 
 func (it *Iterator) narrowToPage(request PageRequest) error {
+	if it.ranking != nil { // so that its positions are keys of one span
+		it.spans = append(it.spans[:0], index.Span{Span: kv.Span{Start: slices.Clone(it.index.Prefix), End: kv.GetPrefixEnd(it.index.Prefix)}})
+	}
 	start, err := it.parseCursor("cursor", request.Cursor)
 	if err != nil {
 		return err
@@ -93,6 +99,10 @@ func (it *Iterator) narrowToPage(request PageRequest) error {
 	if end.Key != nil && (startsAtEnd || start.Key != nil && it.compare(start, end) > 0) {
 		return function.NewError(errorcode.InvalidArguments,
 			"endCursor does not belong to this query: it precedes cursor; start again from the first page")
+	}
+	if it.ranking != nil {
+		it.ranking.narrowToPage(bytes.TrimPrefix(start.Key, it.index.Prefix), bytes.TrimPrefix(end.Key, it.index.Prefix), startsAtEnd)
+		return nil
 	}
 	if startsAtEnd {
 		it.spans = it.spans[:0]

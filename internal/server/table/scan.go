@@ -18,13 +18,15 @@ type Query struct {
 }
 
 // Iterator yields the rows of a Query in index order. It sees the session's writes, also those made
-// between calls of Next: a row that a write moves ahead of the iterator is yielded again.
+// between calls of Next: a row that a write moves ahead of the iterator is yielded again. Over an index.Ranker, such a row may be missed.
 type Iterator struct {
 	session    *Session
 	index      *schema.Index
 	descending bool
 	spans      []index.Span // their memory is reused
 	last       spanEntry    // the last entry consumed
+	ranking    *ranking     // replaces spans and entries for an index.Ranker
+	omitsRows  bool         // only takeEntry is called
 
 	// entries is the latest batch from the snapshot, without the session's writes.
 	entries      []spanEntry
@@ -50,6 +52,20 @@ const (
 // Scan starts a query. expectedCount is the number of rows that the caller is likely to take, or 0
 // for all of them. If it takes exactly that many, the read set ends at the last one.
 func (s *Session) Scan(query *Query, expectedCount int) (*Iterator, error) {
+	iterator := s.newIterator(query.Index, query.Descending, expectedCount)
+	var err error
+	if ranker, isRanker := query.Index.Kind.(index.Ranker); isRanker {
+		iterator.ranking, err = newRanking(ranker, query, expectedCount)
+	} else {
+		iterator.spans, err = query.Index.Kind.AppendSpans(iterator.spans[:0], query.Range)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return iterator, nil
+}
+
+func (s *Session) newIterator(source *schema.Index, descending bool, expectedCount int) *Iterator {
 	var iterator *Iterator
 	if last := len(s.idleIterators) - 1; last >= 0 {
 		iterator, s.idleIterators = s.idleIterators[last], s.idleIterators[:last]
@@ -57,16 +73,12 @@ func (s *Session) Scan(query *Query, expectedCount int) (*Iterator, error) {
 		iterator = new(Iterator)
 		iterator.visit = iterator.appendPair
 	}
-	iterator.session, iterator.index, iterator.descending = s, query.Index, query.Descending
+	iterator.session, iterator.index, iterator.descending = s, source, descending
 	iterator.batchSize = defaultBatchSize
 	if expectedCount > 0 {
 		iterator.batchSize = min(expectedCount, maxBatchSize)
 	}
-	var err error
-	if iterator.spans, err = query.Index.Kind.AppendSpans(iterator.spans[:0], query.Range); err != nil {
-		return nil, err
-	}
-	return iterator, nil
+	return iterator
 }
 
 // Close lets the session reuse the iterator's memory. Calling it is optional.
@@ -79,6 +91,9 @@ func (it *Iterator) Close() {
 
 // Next returns the next row, or nil after the last.
 func (it *Iterator) Next() (value.Row, error) {
+	if it.ranking != nil {
+		return it.readRankedRow()
+	}
 	session := it.session
 	for {
 		entry, err := it.takeEntry()
@@ -201,6 +216,9 @@ func (it *Iterator) fetchBatch() error {
 	}
 	it.fetchedCount += len(it.entries)
 	it.batchSize = min(max(it.fetchedCount, minBatchSize), maxBatchSize)
+	if it.omitsRows {
+		return nil
+	}
 	if it.index.IsPrimary() {
 		it.traceBatch()
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
+	"github.com/readset/readset/internal/server/index/aggregate"
 	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -47,6 +48,7 @@ type Session struct {
 	ids        IDSequence
 	usage      usage
 	lastRow    patch.RowID
+	deltaID    aggregate.DeltaID // zero until the first write to an aggregate index
 
 	hasSubqueries bool
 	nestingError  *function.Error // see function.Subquery; the run throws it, even if the function has caught it

@@ -66,6 +66,8 @@ func (s *memorySnapshot) Get(key []byte) ([]byte, error) {
 
 func (s *memorySnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
 
+func (s *memorySnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+
 func (s *memorySnapshot) Prefetch(keys [][]byte) error { return s.fetch(keys...) }
 
 func (s *memorySnapshot) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {

@@ -41,6 +41,8 @@ func (i *instance) newHost() quickjs.Value {
 	add("first", 1, i.newScanner(i.takeFirstRow))
 	add("unique", 1, i.newScanner(i.takeUniqueRow))
 	add("paginate", 4, i.newScanner(i.takePage))
+	add("count", 1, i.newScanner(i.countRows))
+	add("sum", 2, i.newScanner(i.sumField))
 	add("openCursor", 1, i.openCursor)
 	add("advanceCursor", 1, i.advanceCursor)
 	add("closeCursor", 1, i.closeCursor)

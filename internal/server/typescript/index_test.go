@@ -70,3 +70,82 @@ func TestInvalidIndexIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+const offersSchema = `
+import { defineSchema, defineTable, v } from "readset/server";
+const offers = defineTable({
+  id: v.number(), state: v.string(), rate: v.optional(v.number()), shipper: v.string(), tags: v.array(v.string()),
+  at: v.optional(v.object({ lat: v.number(), lng: v.number() })),
+}).primaryKey(["id"]);`
+
+func TestIndexTypes(t *testing.T) {
+	t.Parallel()
+	cases := [][2]string{
+		{`offers.withAggregateIndex("totals").count()`, `3`},
+		{`offers.withAggregateIndex("all").sum("at.lat")`, `83`},
+		{`offers.withAggregateIndex("totals", (q) => q.eq("state", "open")).sum("rate")`, `0.1`},
+		{`offers.withAggregateIndex("totals", (q) => q.eq("state", "gone")).sum("rate")`, `0`},
+		{`offers.withAggregateIndex("totals").sum("id")`, `has no sum of \"id\"`},
+		{`offers.filter(() => true).withAggregateIndex("totals").count()`, `cannot have a filter()`},
+		{`offers.withAggregateIndex("primary").count()`, `is an ordered index; query it with withIndex`},
+		{`ids(offers.withIndex("totals"))`, `is an aggregate index; query it with withAggregateIndex`},
+		{`near((q) => q.near({ latitude: 43, longitude: -87 }))`, `[2,1]`},
+		{`near((q) => q.near({ latitude: 43, longitude: -87 }, { maxMeters: 112_000 }))`, `[2]`},
+		{`near((q) => q.eq("state", "open").within({ south: 0, west: 170, north: 50, east: -80 }))`, `[1]`},
+		{`near((q) => q.near({ latitude: 91, longitude: 0 }))`, `a latitude must be between -90 and 90`},
+		{`near((q) => q.near({ latitude: 0, lng: 0 }))`, `a longitude must be between -180 and 180`},
+		{`near((q) => q.near({ latitude: 0, longitude: 0 }, { maxMeters: -1 }))`, `not negative`},
+		{`near((q) => q.within({ south: 1, west: 0, north: 0, east: 0 }))`, `south must not be greater than north`},
+		{`near((q) => q.eq("state", "open"))`, `query it with withGeoIndex, and near or within`},
+		{`near((q) => q.search("shipper", "a"))`, `does not apply to a geospatial index`},
+		{`db.patch("offers", 1, { at: { lat: 0, lng: 181 } })`, `fields \"at.lat\" and \"at.lng\": a longitude must be between`},
+		{`find((q) => q.search("shipper", "ACM"))`, `[2,1]`},
+		{`find((q) => q.search("shipper", "48213").in("rate", [0.1]).eq("state", "open"))`, `[1]`},
+		{`find((q) => q.search("shipper", "muller").eq("rate", undefined))`, `[3]`},
+		{`find((q) => q.search("shipper", " "))`, `[]`},
+		{`ids(offers.withSearchIndex("by_tag", (q) => q.search("tags", "cold ha")))`, `[1]`},
+		{`ids(offers.withSearchIndex("by_tag", (q) => q.search("tags", "a")).order("desc"))`, `cannot be reversed`},
+		{`find((q) => q.search("state", "a"))`, `the searchField is \"shipper\"`},
+		{`find((q) => q.search("shipper", "a").eq("id", 1))`, `not one of filterFields`},
+		{`find((q) => q.search("shipper", "a").eq("state", 1))`, `expected a string, got a number`},
+		{`find((q) => q.search("shipper", "a ".repeat(17)))`, `the 17 terms of the search exceed the limit of 16`},
+		{`db.patch("offers", 1, { shipper: Array.from({ length: 1025 }, (_, n) => n).join(" ") })`, `1025 distinct terms of field \"shipper\" exceed the limit of 1024`},
+	}
+	for _, testCase := range cases {
+		app, err := loadApp(t, writeApp(t, map[string]string{
+			"schema.ts": offersSchema + `export default defineSchema({ offers: offers.aggregateIndex("totals", ["state"], { sum: ["rate"] })
+				.aggregateIndex("all", [], { sum: ["at.lat"] }).geoIndex("by_position", { latitude: "at.lat", longitude: "at.lng", filterFields: ["state"] })
+				.searchIndex("by_shipper", { searchField: "shipper", filterFields: ["state", "rate"] }).searchIndex("by_tag", { searchField: "tags" }) });`,
+			"app.ts": testImports + `export const test = mutation(async ({ db }) => {
+				await db.insert("offers", { id: 1, state: "open", rate: 0.1, shipper: "Acme LD-48213", tags: ["Cold chain", "hazmat"], at: { lat: 41, lng: -87 } });
+				await db.insert("offers", { id: 2, state: "done", rate: 1e30, shipper: "Acme", tags: ["cold"], at: { lat: 42, lng: -87 } });
+				void db.insert("offers", { id: 3, state: "open", shipper: "Müller", tags: [] });
+				const offers = db.query("offers"), ids = async (rows) => (await rows.take(5)).map((row) => row.id);
+				const near = (range) => ids(offers.withGeoIndex("by_position", range)), find = (range) => ids(offers.withSearchIndex("by_shipper", range));
+				try { return await ` + testCase[0] + `; } catch (error) { return error.message; }
+			});`,
+		}), defaultLimits)
+		require.NoError(t, err)
+		if actual := app.requireValue("app:test", "{}"); actual[0] == '"' && len(testCase[1]) > 5 {
+			require.Contains(t, actual, testCase[1], testCase[0])
+		} else {
+			require.Equal(t, testCase[1], actual, testCase[0])
+		}
+	}
+}
+
+func TestInvalidIndexTypeIsRefused(t *testing.T) {
+	for declaration, expected := range map[string]string{
+		`aggregateIndex("i", ["tags"])`:                            `would have a row several times`,
+		`aggregateIndex("i", [], { sum: ["state"] })`:              `field "state" must be a number`,
+		`aggregateIndex("i", [], { sum: "rate" })`:                 `expected an array of field names`,
+		`aggregateIndex("i", [], { max: ["rate"] })`:               `does not support the option "max"`,
+		`geoIndex("i", { latitude: "at.lat" })`:                    `needs the options`,
+		`geoIndex("i", { latitude: "rate", longitude: "rate" })`:   `listed twice`,
+		`geoIndex("i", { latitude: "at.lat", longitude: "at.x" })`: `field "at.x" is not declared`,
+		`searchIndex("i", { searchField: "rate" })`:                `field "rate" must be a string`,
+	} {
+		_, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": offersSchema + `export default defineSchema({ offers: offers.` + declaration + ` });`}), defaultLimits)
+		require.ErrorContains(t, err, expected)
+	}
+}

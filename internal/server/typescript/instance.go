@@ -261,3 +261,9 @@ func (s *waitingSnapshot) Prefetch(keys [][]byte) error {
 }
 
 func (s *waitingSnapshot) GetClock() *function.Clock { return s.inner.GetClock() }
+
+func (s *waitingSnapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.PrefetchRanges(spans, reverse, expectedCount)
+}

@@ -82,6 +82,12 @@ func (i *instance) addConditions(query *table.Query, list quickjs.Value, laterCo
 func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, operandValue quickjs.Value, laterCount int) error {
 	operator, _ := i.vm.GetString(operatorValue)
 	field, _ := i.vm.GetString(fieldValue)
+	if _, isRanker := query.Index.Kind.(index.Ranker); isRanker {
+		return i.addRankedCondition(query, operator, field, operandValue)
+	}
+	if operator == "near" || operator == "within" || operator == "search" {
+		return function.NewUsageError("%s() does not apply to %s", operator, query.Index.Type.Describe())
+	}
 	fields := query.Index.Fields
 	if len(query.Conditions) == len(fields) {
 		return function.NewUsageError("%s(%.200q) follows an equality on every field", operator, field)

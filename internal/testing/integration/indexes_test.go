@@ -22,12 +22,15 @@ const (
 	loadsSchema = `
 		import { defineSchema, defineTable, v } from "readset/server";
 		export default defineSchema({
-			loads: defineTable({ id: v.number(), reference: v.number(), tags: v.array(v.number()), drop: v.object({ zip: v.number() }) }).primaryKey(["id"])%s,
+			loads: defineTable({ id: v.number(), reference: v.number(), tags: v.array(v.number()), drop: v.object({ zip: v.number() }),
+				at: v.optional(v.object({ lat: v.number(), lng: v.number() })), text: v.optional(v.string()) }).primaryKey(["id"])%s,
 		});`
-	loadsIndexes = `.index("by_reference", ["reference"], { unique: true }).index("by_zip", ["drop.zip"]).index("by_tag", ["tags"])`
+	loadsIndexes = `.index("by_reference", ["reference"], { unique: true }).index("by_zip", ["drop.zip"]).index("by_tag", ["tags"])
+		.aggregateIndex("per_zip", ["drop.zip"], { sum: ["reference"] }).searchIndex("by_text", { searchField: "text", filterFields: ["drop.zip"] })
+		.geoIndex("by_position", { latitude: "at.lat", longitude: "at.lng" })`
 	loadsModule  = `
 		import { query, mutation, v } from "readset/server";
-		const build = (id, reference, n) => ({ id, reference, tags: [n % 2, n % 3], drop: { zip: n % 5 } });
+		const build = (id, reference, n) => ({ id, reference, tags: [n % 2, n % 3], drop: { zip: n % 5 }, at: { lat: 90 - n / 20, lng: n % 2 ? 180 : -179 }, text: "LD-" + n });
 		export const seed = mutation(async ({ db }) => { for (let id = 0; id < 2500; id++) await db.insert("loads", build(id, id, id)); });
 		export const put = mutation({
 			args: { id: v.number(), reference: v.number(), n: v.number() },
@@ -45,6 +48,16 @@ const (
 			await compare("by_zip", (q) => q.in("drop.zip", [3, 1]), rows.filter((row) => [3, 1].includes(row.drop.zip)));
 			await compare("by_tag", (q) => q.contains("tags", 1), rows.filter((row) => row.tags.includes(1)));
 			await compare("by_reference", (q) => q, rows.toSorted((a, b) => a.reference - b.reference));
+			const loads = db.query("loads"), inZip = rows.filter((row) => row.drop.zip === 3), located = rows.filter((row) => row.at);
+			const compareValues = (name, found, expected) => JSON.stringify(found) === JSON.stringify(expected) || mismatches.push(name);
+			compareValues("count", await loads.withAggregateIndex("per_zip").count(), rows.length);
+			compareValues("sum", await loads.withAggregateIndex("per_zip", (q) => q.eq("drop.zip", 3)).sum("reference"), inZip.reduce((sum, row) => sum + row.reference, 0));
+			compareValues("near", await loads.withGeoIndex("by_position", (q) => q.near({ latitude: 90, longitude: 0 })).take(25),
+				located.toSorted((a, b) => b.at.lat - a.at.lat).slice(0, 25));
+			compareValues("within", (await loads.withGeoIndex("by_position", (q) => q.within({ south: 88, west: 179, north: 89.9, east: -179.5 })).collect()).sort((a, b) => a.id - b.id),
+				located.filter(({ at }) => at.lat >= 88 && at.lat <= 89.9 && at.lng === 180));
+			compareValues("search", await loads.withSearchIndex("by_text", (q) => q.search("text", "ld 1").eq("drop.zip", 3)).take(25),
+				inZip.filter((row) => row.text?.startsWith("LD-1")).sort((a, b) => (a.text > b.text) - (a.text < b.text)).slice(0, 25));
 			if (new Set(rows.map((row) => row.reference)).size < rows.length) mismatches.push("duplicate");
 			return mismatches;
 		});
@@ -110,6 +123,14 @@ func TestIndexKindsStayExactThroughABackfillAndACrash(t *testing.T) {
 	var lastID atomic.Value
 	_, err = connections[1].Subscribe("loads:getLast", nil, func(update client.Update) { lastID.Store(string(update.Value)) })
 	require.NoError(t, err)
+	var wrongUpdate atomic.Pointer[client.Update]
+	_, err = connections[0].Subscribe("loads:listMismatches", nil, func(update client.Update) {
+		if update.Value != nil && string(update.Value) != "[]" {
+			wrongUpdate.Store(&update)
+		}
+	})
+	require.NoError(t, err)
+	defer func() { assert.Nil(t, wrongUpdate.Load(), "every label of a subscription") }()
 	requireExactIndexes()
 	c.StorageNodes[0].Kill()
 	requireExactIndexes()

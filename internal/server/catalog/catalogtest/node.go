@@ -97,7 +97,9 @@ func (n *Node) Call(name, arguments string) (string, error) {
 	if callee.Kind().Has(function.Writes) {
 		request := mutation.Request{Function: name, Arguments: []byte(arguments), Identity: n.Identity, IsAdmin: true, ID: uuid.Must(uuid.NewV7())}
 		var reply mutation.Reply
-		reply, err = mutation.NewExecutor(n.Transactor, n.Catalog, batch.NewPool(host.NewSystem(), 1, n.Store.Flush)).Execute(request, Timeout)
+		pool := batch.NewPool(host.NewSystem(), 1, n.Store.Flush)
+		defer pool.Close()
+		reply, err = mutation.NewExecutor(n.Transactor, n.Catalog, pool).Execute(request, Timeout)
 		outcome.Value, outcome.Thrown = reply.Value, reply.Thrown
 	} else {
 		err = n.Cache.View(at, Timeout, func(snapshot function.Snapshot) error {

@@ -69,6 +69,9 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   );
   const orderSelect = createSelect("Order", ["ascending", "descending"], parameters.get("order"));
   const [status, filters] = [createBox("badges"), createBox("filters")];
+  const searchInput = createElement("input", { ariaLabel: "Search", value: parameters.get("search") ?? "" });
+  const totals = createBox("badges");
+  const getIndex = () => table.indexes[indexSelect.selectedIndex];
   const rows = createTable<Row>(
     table.fields.map(({ name, type, optional }) => ({
       title: createBox("stack", name, createMuted(optional ? `${type}, optional` : type)),
@@ -88,13 +91,16 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   );
 
   function createFilters(texts: string[]): void {
-    const { fields = [], unique, arrayField } = table.indexes[indexSelect.selectedIndex] ?? {};
+    const { fields = [], unique, arrayField, type, valueFields = [] } = getIndex() ?? {};
+    orderSelect.hidden = type !== undefined;
+    searchInput.hidden = type !== "geo" && type !== "search";
+    searchInput.placeholder = type === "geo" ? `near ${valueFields.join(", ")}` : `search ${valueFields.join()}`;
     filters.replaceChildren(
       ...fields.map(({ name }, index) => {
         const placeholder = `${name} ${name === arrayField ? "contains" : "equals"}`;
         return createElement("input", { name, value: texts[index] ?? "", placeholder, ariaLabel: name });
       }),
-      ...(unique ? [createMuted("unique")] : []),
+      ...(unique || type ? [createMuted(type ?? "unique")] : []),
     );
   }
 
@@ -109,16 +115,15 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   }
 
   function encodeArguments(): string {
-    const equal = collectFilters().map((input, index) =>
-      encodeFilter(table.indexes[indexSelect.selectedIndex]?.fields[index], input.value),
-    );
-    const descending = orderSelect.value === "descending";
+    const equal = collectFilters().map((input, index) => encodeFilter(getIndex()?.fields[index], input.value));
+    const descending = !orderSelect.hidden && orderSelect.value === "descending";
     const fields = {
       table: table.name,
       index: indexSelect.value,
       descending,
       cursor: cursors.at(-1) ?? "",
       targetCursor,
+      search: searchInput.value,
     };
     return encodeObject(fields, "equal", `[${equal.join()}]`);
   }
@@ -128,7 +133,16 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
       page = undefined;
       rows.setRows([], createBanner(error.message));
     }
-    if (value) {
+    const cells = value && getIndex()?.type === "aggregate" ? Object.entries((value as Page).rows[0] ?? {}) : [];
+    if (value ?? error)
+      updateChildren(
+        totals,
+        ...cells.map(([name, total]) => createBadge(`${name}: ${JSON.stringify(total)}`, "accent")),
+      );
+    if (cells.length > 0) {
+      page = value as Page;
+      rows.setRows([], "An aggregate index has totals, and no rows.");
+    } else if (value) {
       const { hasGap, continueCursor } = value as Page;
       if (hasGap && !page) return selectPage([...cursors, continueCursor], targetCursor);
       const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
@@ -147,11 +161,13 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
     saveParameters([
       ["index", indexSelect.value],
       ["order", orderSelect.value],
+      ...(searchInput.value === "" ? [] : [["search", searchInput.value]]),
       ...collectFilters().map((input) => ["equal", input.value]),
       ...cursors.map((cursor) => ["cursor", cursor]),
     ]);
     rows.setRows([], "Loading…");
     updateChildren(status);
+    updateChildren(totals);
     showPager();
     section.restart();
   }
@@ -165,11 +181,12 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
     rows.element,
   );
   indexSelect.onchange = () => {
+    searchInput.value = "";
     createFilters([]);
     selectPage([]);
   };
-  orderSelect.onchange = filters.oninput = () => selectPage([]);
-  const toolbar = createBox("toolbar", createMuted("Index"), indexSelect, orderSelect, filters);
+  orderSelect.onchange = filters.oninput = searchInput.oninput = () => selectPage([]);
+  const toolbar = createBox("toolbar", createMuted("Index"), indexSelect, orderSelect, searchInput, filters, totals);
   return createCard(table.name, status, toolbar, section.element, pager.element);
 }
 

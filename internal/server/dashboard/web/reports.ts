@@ -115,7 +115,14 @@ export interface Field {
 export interface Table {
   name: string;
   fields: Field[];
-  indexes: { name: string; fields: Field[]; unique: boolean; arrayField?: string }[];
+  indexes: {
+    name: string;
+    fields: Field[];
+    unique: boolean;
+    arrayField?: string;
+    type?: "aggregate" | "geo" | "search";
+    valueFields?: string[];
+  }[];
 }
 
 export interface AppFunction {

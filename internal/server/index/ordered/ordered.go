@@ -22,14 +22,9 @@ func (k Kind) AppendEntries(dst []index.Entry, fields []value.Value, primaryKey 
 // AppendComponents appends the key component of each of indexFields in the row that has fields.
 func AppendComponents(key []byte, indexFields []index.Field, fields []value.Value) ([]byte, error) {
 	for fieldIndex := range indexFields {
-		field := &indexFields[fieldIndex]
-		var component value.Value
-		if len(field.Path) == 0 {
-			component = field.GetColumn(fields)
-		} else if tree, isFound, err := field.FindTree(fields); err != nil {
+		component, err := indexFields[fieldIndex].GetValue(fields)
+		if err != nil {
 			return nil, err
-		} else if isFound {
-			component = value.ConvertTree(tree)
 		}
 		key = component.AppendKey(key)
 	}

@@ -127,6 +127,8 @@ func (s *modelSnapshot) Scan(span kv.Span, isReverse bool, _ int, visit func(key
 	return nil
 }
 
+func (*modelSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+
 func (*modelSnapshot) Prefetch([][]byte) error { return nil }
 
 // checkReads checks that each read is exact for the part of its span that it claims to cover.

@@ -1,3 +1,12 @@
+import type {
+  AggregateQuery,
+  FieldsOf,
+  GeoBuilder,
+  NameOfType,
+  RankedQuery,
+  SearchBuilder,
+  ValueFieldOf,
+} from "./indexes.js";
 import type { DataModel, Key, NewRow, Row, TableName } from "./model.js";
 import type { PaginationOptions, PaginationResult } from "./pagination.js";
 
@@ -5,7 +14,9 @@ export interface DatabaseReader {
   /** Returns the row, or null. Calls that are awaited together share one storage round trip. */
   get<Table extends TableName>(table: Table, key: Key<Table>): Promise<Row<Table> | null>;
   /** Starts a query over `table`, in primary key order unless an index is chosen. */
-  query<Table extends TableName>(table: Table): TableQuery<Row<Table>, DataModel[Table]["indexes"]>;
+  query<Table extends TableName>(
+    table: Table,
+  ): TableQuery<Row<Table>, DataModel[Table]["indexes"], DataModel[Table]["typedIndexes"]>;
 }
 
 /** Operations take effect in the order of the calls, and later reads see them. */
@@ -20,12 +31,27 @@ export interface DatabaseWriter extends DatabaseReader {
   delete<Table extends TableName>(table: Table, key: Key<Table>): Promise<boolean>;
 }
 
-export interface TableQuery<R, Indexes> extends Query<R> {
+export interface TableQuery<R, Indexes, TypedIndexes = {}> extends Query<R> {
   /** Reads the rows in the order of an index, and only those in `range`. */
   withIndex<Name extends keyof Indexes & string>(
     index: Name,
     range?: (q: RangeBuilder<R, Indexes[Name]>) => Range,
   ): Query<R>;
+  /** Totals the rows in `range`, which may restrict any prefix of the index's fields. */
+  withAggregateIndex<Name extends NameOfType<TypedIndexes, "aggregate">>(
+    index: Name,
+    range?: (q: RangeBuilder<R, FieldsOf<TypedIndexes[Name]>>) => Range,
+  ): AggregateQuery<ValueFieldOf<TypedIndexes[Name]>>;
+  /** Reads the rows near a point, or within a rectangle. */
+  withGeoIndex<Name extends NameOfType<TypedIndexes, "geo">>(
+    index: Name,
+    range: (q: GeoBuilder<R, FieldsOf<TypedIndexes[Name]>[number]>) => Range,
+  ): RankedQuery<R>;
+  /** Reads the rows that match a text. */
+  withSearchIndex<Name extends NameOfType<TypedIndexes, "search">>(
+    index: Name,
+    range: (q: SearchBuilder<R, FieldsOf<TypedIndexes[Name]>[number], ValueFieldOf<TypedIndexes[Name]>>) => Range,
+  ): RankedQuery<R>;
 }
 
 export interface Query<R> extends AsyncIterable<R> {
@@ -86,7 +112,7 @@ type Comparison = <T>(left: Operand<T>, right: Operand<NoInfer<T>>) => Expressio
 
 type FieldPath<R> = (keyof R & string) | `${keyof R & string}.${string}`;
 
-type ValueAtPath<T, Path extends string> = 0 extends 1 & T
+export type ValueAtPath<T, Path extends string> = 0 extends 1 & T
   ? any
   : Path extends `${infer First}.${infer Rest}`
     ? ValueAtPath<ValueAtPath<T, First>, Rest>

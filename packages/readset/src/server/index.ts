@@ -14,6 +14,7 @@ export { cronJobs, type Crons, type CronSchedule, type Interval } from "./crons.
 export type { DatabaseReader, DatabaseWriter, FilterBuilder, Query, RangeBuilder, TableQuery } from "./database.js";
 export { ApplicationError } from "./errors.js";
 export { internalMutation, internalQuery, mutation, query } from "./functions.js";
+export type { AggregateQuery, GeoPoint, GeoRectangle, RankedQuery } from "./indexes.js";
 export type { DataModel, Key, NewRow, Row, TableName } from "./model.js";
 export { paginationOptsValidator, type PaginationOptions, type PaginationResult } from "./pagination.js";
 export {

@@ -1,5 +1,5 @@
 import type { Register } from "./index.js";
-import type { Schema, UniqueMarker } from "./schema.js";
+import type { Schema, TypedIndex, UniqueMarker } from "./schema.js";
 import type { Flatten } from "./validators.js";
 
 /** A value that a key can hold. `undefined` stands for an absent field. */
@@ -14,6 +14,8 @@ export interface TableModel {
   key: any;
   /** The fields that order each index, with the primary key unless the index is unique. */
   indexes: Record<string, readonly string[]>;
+  /** The aggregate, geospatial and search indexes. */
+  typedIndexes: Record<string, TypedIndex<any, readonly string[], string>>;
 }
 
 type Values<Row, Names> = { -readonly [Index in keyof Names]: Row[Names[Index] & keyof Row] };
@@ -30,12 +32,16 @@ interface ModelWithKey<Row, NewRow, Key extends readonly string[], Indexes> {
   newRow: NewRow;
   key: Key extends readonly [infer Only] ? Row[Only & keyof Row] : Readonly<Values<Row, Key>>;
   indexes: { primary: Key } & {
-    [Name in keyof Indexes]: Indexes[Name] extends readonly [...infer Fields, UniqueMarker]
+    [Name in keyof Indexes as Indexes[Name] extends TypedIndex ? never : Name]: Indexes[Name] extends readonly [
+      ...infer Fields,
+      UniqueMarker,
+    ]
       ? Fields
       : Indexes[Name] extends readonly string[]
         ? [...Indexes[Name], ...Without<Key, Indexes[Name][number]>]
         : never;
   };
+  typedIndexes: { [Name in keyof Indexes as Indexes[Name] extends TypedIndex ? Name : never]: Indexes[Name] };
 }
 
 type ModelOfTable<Types> = Types extends { row: infer Row; key: infer Key; indexes: infer Indexes }

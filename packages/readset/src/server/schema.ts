@@ -1,3 +1,4 @@
+import type { ValueAtPath } from "./database.js";
 import { refuse, refuseExtraArguments, refuseOptions } from "./options.js";
 import {
   describeFields,
@@ -10,10 +11,27 @@ import {
 export interface TableDescription {
   fields: FieldDescription[];
   primaryKey?: readonly string[];
-  indexes: { name: string; fields: readonly string[]; unique: boolean }[];
+  indexes: IndexDescription[];
 }
 
-export type IndexMap = Record<string, readonly string[]>;
+export interface IndexDescription {
+  name: string;
+  fields: readonly string[];
+  unique?: boolean;
+  type?: IndexType;
+  valueFields?: readonly string[];
+}
+
+export type IndexType = "aggregate" | "geo" | "search";
+
+/** In an `IndexMap`, an index with the group or filter fields `Names`, which sums, locates or searches the fields `Value`. */
+export interface TypedIndex<Type extends IndexType = IndexType, Names = any, Value extends string = any> {
+  type: Type;
+  fields: Names;
+  valueField: Value;
+}
+
+export type IndexMap = Record<string, readonly string[] | TypedIndex>;
 
 type FieldList<Row> = readonly [keyof Row & string, ...(keyof Row & string)[]];
 
@@ -27,6 +45,19 @@ type ExtendPath<Name extends string, Value> = Value extends undefined
   : Value extends readonly unknown[] | string | number | boolean | null
     ? Name
     : `${Name}.${IndexPath<Value>}`;
+
+/** The paths of `Row` that lead to a `Value`, which may be optional or null. */
+type PathTo<Row, Value, Path = IndexPath<Row>> = Path extends string
+  ? NonNullable<ValueAtPath<Row, Path>> extends Value
+    ? Path
+    : never
+  : never;
+
+type ScalarPaths<Row> = readonly PathTo<Row, string | number | boolean>[];
+
+function checkOptions(caller: string, options: unknown): void {
+  if (typeof options !== "object" || options === null) refuse(`the options of ${caller}() must be an object`);
+}
 
 /** In an `IndexMap`, it follows the fields of a unique index. */
 export type UniqueMarker = "(unique)";
@@ -66,14 +97,77 @@ export class TableDefinition<
     Key,
     Indexes & Record<Name, [IsUnique] extends [false] ? IndexFields : [...IndexFields, UniqueMarker]>
   > {
-    if (typeof options !== "object" || options === null) refuse("the options of index() must be an object");
+    checkOptions("index", options);
     const { unique = false, ...unknownOptions } = options;
     refuseOptions("index", unknownOptions);
     refuseExtraArguments("index", extra);
     if (typeof unique !== "boolean") refuse('the option "unique" must be true or false');
-    const index = { name, fields, unique };
-    return new TableDefinition({ ...this.description, indexes: [...this.description.indexes, index] });
+    return addIndex(this, { name, fields, unique });
   }
+
+  /** Adds an index that keeps the number of rows, and the exact sum of each field in `sum`, for every prefix of `fields`. */
+  aggregateIndex<Name extends string, const Names extends ScalarPaths<Row>, Summed extends PathTo<Row, number> = never>(
+    name: Name,
+    fields: Names,
+    options: { sum?: readonly Summed[] } = {},
+    ...extra: []
+  ): TableDefinition<Row, Key, Indexes & Record<Name, TypedIndex<"aggregate", Names, Summed>>> {
+    checkOptions("aggregateIndex", options);
+    const { sum = [], ...unknownOptions } = options;
+    refuseOptions("aggregateIndex", unknownOptions);
+    refuseExtraArguments("aggregateIndex", extra);
+    return addTypedIndex(this, name, "aggregate", fields, sum);
+  }
+
+  /** Adds an index that finds rows by a position in degrees. A row that lacks a coordinate is not in it. */
+  geoIndex<Name extends string, const Names extends ScalarPaths<Row> = []>(
+    name: Name,
+    options: { latitude: PathTo<Row, number>; longitude: PathTo<Row, number>; filterFields?: Names },
+    ...extra: []
+  ): TableDefinition<Row, Key, Indexes & Record<Name, TypedIndex<"geo", Names, never>>> {
+    checkOptions("geoIndex", options);
+    const { latitude, longitude, filterFields = [], ...unknownOptions } = options;
+    refuseOptions("geoIndex", unknownOptions);
+    refuseExtraArguments("geoIndex", extra);
+    if (!latitude || !longitude) refuse('geoIndex() needs the options "latitude" and "longitude"');
+    return addTypedIndex(this, name, "geo", filterFields, [latitude, longitude]);
+  }
+
+  /** Adds an index that finds rows by the words of a string, or of an array of strings. */
+  searchIndex<
+    Name extends string,
+    Searched extends PathTo<Row, string | readonly string[]>,
+    const Names extends ScalarPaths<Row> = [],
+  >(
+    name: Name,
+    options: { searchField: Searched; filterFields?: Names },
+    ...extra: []
+  ): TableDefinition<Row, Key, Indexes & Record<Name, TypedIndex<"search", Names, Searched>>> {
+    checkOptions("searchIndex", options);
+    const { searchField, filterFields = [], ...unknownOptions } = options;
+    refuseOptions("searchIndex", unknownOptions);
+    refuseExtraArguments("searchIndex", extra);
+    if (!searchField) refuse('searchIndex() needs the option "searchField"');
+    return addTypedIndex(this, name, "search", filterFields, [searchField]);
+  }
+}
+
+function addIndex({ description }: Table, index: IndexDescription): TableDefinition<any, any, any> {
+  return new TableDefinition({ ...description, indexes: [...description.indexes, index] });
+}
+
+function addTypedIndex(
+  table: Table,
+  name: string,
+  type: IndexType,
+  fields: readonly string[],
+  valueFields: readonly string[],
+) {
+  for (const names of [fields, valueFields] as unknown[]) {
+    if (!Array.isArray(names) || names.some((field) => typeof field !== "string"))
+      refuse(`index "${name}": expected an array of field names, got ${JSON.stringify(names)}`);
+  }
+  return addIndex(table, { name, type, fields, valueFields });
 }
 
 /** Declares a table whose rows have exactly these fields. */

@@ -34,3 +34,40 @@ table.index("by_zip", ["drop.zap"]);
 table.index("by_drop", ["drop"]);
 // @ts-expect-error an unknown option
 table.index("by_zip", ["drop.zip"], { sparse: true });
+// @ts-expect-error the sum of a string
+table.aggregateIndex("totals", [], { sum: ["drop.zip"] });
+// @ts-expect-error a coordinate that is a string
+table.geoIndex("by_position", { latitude: "drop.zip", longitude: "drop.zip" });
+// @ts-expect-error an undeclared search field
+table.searchIndex("by_text", { searchField: "text" });
+
+export const typedIndexes = query(async ({ db }) => {
+  const [offers, center] = [db.query("offers"), { latitude: 0, longitude: 0 }];
+  const total: number = await offers
+    .withAggregateIndex("per_depot", (q) => q.eq("state", "open").gte("depot", 3))
+    .sum("rate");
+  await offers.withAggregateIndex("all").count();
+  await offers.withGeoIndex("by_position", (q) => q.eq("state", "open").near(center, { maxMeters: total })).take(25);
+  const found = await offers
+    .withSearchIndex("by_shipper", (q) => q.search("shipper", "ac").in("depot", [1]).eq("state", "open"))
+    .first();
+  // @ts-expect-error a field that the index does not sum
+  await offers.withAggregateIndex("per_depot").sum("depot");
+  // @ts-expect-error a field that is not the next
+  offers.withAggregateIndex("per_depot", (q) => q.eq("depot", 1));
+  // @ts-expect-error an index of another type
+  offers.withAggregateIndex("by_position");
+  // @ts-expect-error an index of another type
+  offers.withIndex("per_depot");
+  // @ts-expect-error neither near nor within
+  offers.withGeoIndex("by_position", (q) => q.eq("state", "open"));
+  // @ts-expect-error a field that is no filter field
+  offers.withGeoIndex("by_position", (q) => q.eq("depot", 1).near(center));
+  // @ts-expect-error the type of a filter field
+  offers.withSearchIndex("by_shipper", (q) => q.search("shipper", "ac").eq("depot", "1"));
+  // @ts-expect-error another search field
+  offers.withSearchIndex("by_shipper", (q) => q.search("state", "ac"));
+  // @ts-expect-error the index fixes the order
+  offers.withSearchIndex("by_shipper", (q) => q.search("shipper", "ac")).order("desc");
+  return found?.shipper;
+});

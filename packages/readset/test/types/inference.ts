@@ -30,6 +30,19 @@ export const schema = defineSchema({
     .index("by_depot", ["depot", "state", "rate"])
     .primaryKey(["id"]),
   bookings: defineTable({ truck: v.string(), day: v.integer() }).primaryKey(["truck", "day"]),
+  offers: defineTable({
+    id: v.number(),
+    state: v.string(),
+    depot: v.number(),
+    rate: v.optional(v.number()),
+    shipper: v.string(),
+    at: v.object({ lat: v.number(), lng: v.number() }),
+  })
+    .primaryKey(["id"])
+    .aggregateIndex("per_depot", ["state", "depot"], { sum: ["rate"] })
+    .aggregateIndex("all", [])
+    .geoIndex("by_position", { latitude: "at.lat", longitude: "at.lng", filterFields: ["state"] })
+    .searchIndex("by_shipper", { searchField: "shipper", filterFields: ["state", "depot"] }),
   shipments: defineTable({
     id: v.number(),
     reference: v.optional(v.string()),

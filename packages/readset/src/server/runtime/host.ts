@@ -25,6 +25,8 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;
+  count(selection: Selection): Promise<number>;
+  sum(selection: Selection, field: string): Promise<number>;
   paginate(
     selection: Selection,
     rowCount: number,

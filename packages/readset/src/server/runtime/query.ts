@@ -1,4 +1,5 @@
 import type { Query, Range, TableQuery } from "../database.js";
+import type { AggregateQuery, GeoPoint, GeoRectangle } from "../indexes.js";
 import { refuseExtraArguments, refuseOptions } from "../options.js";
 import type { PaginationOptions } from "../pagination.js";
 import { compileFilter } from "./filter.js";
@@ -44,12 +45,42 @@ class RangeConditions implements Range {
     if (extra !== undefined) refuseExtraArguments("lte", [extra]);
     return new RangeConditions([this.conditions, "lte", field, value]);
   }
+  near(center: GeoPoint, options: { maxMeters?: number } = {}, ...extra: []) {
+    if (typeof options !== "object")
+      throw new TypeError("the options of near() must be an object, as in { maxMeters }");
+    const { maxMeters = Infinity, ...unknownOptions } = options;
+    refuseOptions("near", unknownOptions);
+    refuseExtraArguments("near", extra);
+    return new RangeConditions([this.conditions, "near", "", [center.latitude, center.longitude, maxMeters]]);
+  }
+  within({ south, west, north, east }: GeoRectangle, ...extra: []) {
+    refuseExtraArguments("within", extra);
+    return new RangeConditions([this.conditions, "within", "", [south, west, north, east]]);
+  }
+  search(field: string, text: string, ...extra: []) {
+    refuseExtraArguments("search", extra);
+    return new RangeConditions([this.conditions, "search", field, text]);
+  }
 }
 
 const WHOLE_INDEX = new RangeConditions([]);
 
+function selectIndex(
+  caller: string,
+  selection: Selection,
+  index: string,
+  range: ((q: any) => Range) | undefined,
+  extra: unknown,
+): Selection {
+  if (extra !== undefined) refuseExtraArguments(caller, [extra]);
+  if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError(`${caller}() can be called only once per query`);
+  const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
+  if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
+  return [selection[0], index, conditions as Conditions, selection[3], selection[4]];
+}
+
 /** Returns the implementation of `ctx.db.query`. Queries are immutable, so one can be refined twice. */
-export function createQueryFactory(host: Host): (table: string) => TableQuery<any, any> {
+export function createQueryFactory(host: Host): (table: string) => TableQuery<any, any, any> {
   class RowIterator implements AsyncIterableIterator<any> {
     declare private readonly selection: Selection;
     /** Opened by the first read, so that the limit on reads also bounds the open cursors. */
@@ -73,6 +104,29 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
     }
   }
 
+  class AggregateBuilder implements AggregateQuery<string> {
+    declare private readonly selection: Selection;
+
+    constructor(selection: Selection) {
+      if (selection[4]) throw new TypeError("an aggregate index reads no rows, so its query cannot have a filter()");
+      this.selection = selection;
+    }
+
+    count(...extra: []) {
+      refuseExtraArguments("count", extra);
+      return host.count(this.selection);
+    }
+
+    sum(field: string, ...extra: []) {
+      refuseExtraArguments("sum", extra);
+      return host.sum(this.selection, field);
+    }
+
+    toJSON(): never {
+      throw new TypeError("a query is not a value; is count() or sum() missing?");
+    }
+  }
+
   class QueryBuilder implements Query<any> {
     declare private readonly selection: Selection;
 
@@ -81,12 +135,19 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
     }
 
     withIndex(index: string, range?: (q: any) => Range, extra?: unknown) {
-      if (extra !== undefined) refuseExtraArguments("withIndex", [extra]);
-      const selection = this.selection;
-      if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError("withIndex() can be called only once per query");
-      const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
-      if (conditions === undefined) throw new TypeError("the range function of withIndex() must return its range");
-      return new QueryBuilder([selection[0], index, conditions as Conditions, selection[3], selection[4]]);
+      return new QueryBuilder(selectIndex("withIndex", this.selection, index, range, extra));
+    }
+
+    withAggregateIndex(index: string, range?: (q: any) => Range, extra?: unknown) {
+      return new AggregateBuilder(selectIndex("withAggregateIndex", this.selection, index, range, extra));
+    }
+
+    withGeoIndex(index: string, range: (q: any) => Range, extra?: unknown) {
+      return new QueryBuilder(selectIndex("withGeoIndex", this.selection, index, range, extra));
+    }
+
+    withSearchIndex(index: string, range: (q: any) => Range, extra?: unknown) {
+      return new QueryBuilder(selectIndex("withSearchIndex", this.selection, index, range, extra));
     }
 
     order(direction: "asc" | "desc", extra?: unknown) {

@@ -1,0 +1,45 @@
+package cache
+
+import (
+	"bytes"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+// PrefetchRanges implements function.Snapshot. It leaves to Scan each span that could make it wait for a lock or a stalled region,
+// since the run may never reach that span.
+func (s *Snapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error {
+	c, timestamp, frontier := s.cache, s.options.At.Timestamp, s.cache.GetFrontier()
+	progress := scan{expectedCount: expectedCount}
+	var requests []kv.ReadRange
+	for _, span := range spans {
+		if !s.checkBounds(span) || bytes.Compare(span.Start, span.End) >= 0 {
+			continue
+		}
+		_, cached := c.findLeadingPart(span, reverse, timestamp, s.level)
+		if cached == nil && s.isResolved(frontier, span) && !s.isStalled(getLeadingKey(span, reverse).Start) {
+			requests = append(requests, kv.ReadRange{Span: cloneSpan(span), Reverse: reverse, Limit: progress.chooseLimit(true), CanSkip: true})
+		}
+	}
+	if len(requests) < 2 || s.err != nil {
+		return s.err
+	}
+	for requestIndex, result := range s.readStorage(requests) {
+		if result.IsSkipped {
+			continue
+		}
+		covered, fetched := packRange(requests[requestIndex], result, timestamp)
+		c.mutex.Lock()
+		c.installRange(covered, fetched, timestamp, s.level)
+		c.mutex.Unlock()
+	}
+	return s.err
+}
+
+// installRange caches the content of covered, which was read at timestamp. It requires c.mutex.
+func (c *Cache) installRange(covered kv.Span, fetched entry, timestamp kv.Timestamp, level usageLevel) {
+	if c.log.floor.Timestamp <= timestamp && c.draftFill(fetched, covered) {
+		c.segments.replaceRange(c.mergeEmptyNeighbors(covered), &c.draft, level)
+		c.enforceMemoryLimit()
+	}
+}

@@ -1,0 +1,48 @@
+package search
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueryFindsText(t *testing.T) {
+	for text, queries := range map[string][]string{
+		"LD-48213": {"48213", "ld48213", "LD 48", "ld-4"}, "TRLU4821937": {"4821937", "trlu48"}, "O'Hare St.Louis": {"ohare", "o’hare", "louis", "stlo"},
+		"Müller & Søn, ŁÓDŹ": {"muller son", "MÜLL", "lodz"}, "Straße": {"STRASSE"}, "İSTANBUL": {"istanbul"}, "ΟΔΟΣ": {"οδός"}, "ＡＢＣ１２": {"abc 12"},
+		"上海物流": {"物流"}, "서울 물류": {"서우"}, "1,250 lb": {"1250", "1,250"}, "trans\u00adport": {"transport"}, "दिल्ली": {"दिल"},
+		strings.Repeat("й", 200): {strings.Repeat("Й", 150)},
+	} {
+		terms := appendTerms(nil, text, true)
+		for _, query := range queries {
+			queried := appendTerms(nil, query, false)
+			require.Subset(t, terms, queried[:len(queried)-1], query)
+			hasLastTerm := func(term string) bool { return strings.HasPrefix(term, queried[len(queried)-1]) }
+			require.True(t, slices.ContainsFunc(terms, hasLastTerm), "%q in %q", queried, terms)
+		}
+	}
+	require.Empty(t, appendTerms(nil, " -- \x00 🚚", true))
+}
+
+// If this fails, a library has changed the terms of some text, and writes would leave the old entries of stored rows behind. Keep
+// the old tables, or add an index.Type so that a deploy rebuilds the indexes.
+func TestTermsAreStable(t *testing.T) {
+	t.Parallel()
+	digest := sha256.New()
+	for block := rune(0); block <= unicode.MaxRune; block += 256 {
+		if block >= 0x40000 && block < 0xe0000 || block >= 0xe1000 { // unassigned, or for private use
+			continue
+		}
+		var text strings.Builder
+		for character := block; character < block+256; character++ {
+			text.WriteString("a" + string(character) + "b ")
+		}
+		_, _ = fmt.Fprintln(digest, appendTerms(nil, text.String(), true))
+	}
+	require.Equal(t, "4d1b581f759b2531", fmt.Sprintf("%x", digest.Sum(nil)[:8]))
+}

@@ -1,0 +1,28 @@
+# Aggregate indexes
+
+## Problem
+
+A count over 500,000 rows exceeded the limits of a run. A counter row that the app kept made all its writers conflict, and drifted after an import.
+
+## Options
+
+They were compared by their reads, writes and conflicts. Only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a writer add? | It inserts a delta under a random key, and reads nothing | Striped counters: a stripe must be read, so two writers of one stripe conflict. An increment in storage: the order of the log is not the order of the timestamps, and the feed and the cache would need merges |
+| How is a prefix read? | One delta for each group, and a total for each prefix, which the fold maintains | Totals of whole groups only: a read of the root grows with the groups. A delta for each prefix: n+1 keys in every commit |
+| How is a sum kept? | A big integer and a binary exponent, without trailing zeros: a few bytes for prices, at most 270 | `float64`: the result would depend on the order of the folds, so two labels with the same rows could differ |
+| Who folds? | Any server. One that finds its deltas gone pauses for 1 to 2 s | A lease: more state, and nothing depends on there being one folder |
+| When? | At 64 deltas in the index | After each write: that doubles the commits and re-runs of a quiet table |
+| How does a backfill avoid counting a row twice? | A marker for each counted row, deleted after the deploy | Writers read the backfill's progress: every batch would conflict with every writer. One snapshot plus later deltas: it must outlive garbage collection, and a restore loses it |
+
+A marker also makes a batch idempotent, so a takeover or a restore in the middle of a backfill needs no special case.
+
+The fold lists the deltas outside its transaction, and then reads only their keys. So it conflicts with no writer.
+
+## Cost
+
+- One key for each changed group in a commit, which may add a region to the commit, and later its deletion.
+- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that.
+- A fold runs the subscribers of its prefixes again.
