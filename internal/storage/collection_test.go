@@ -194,6 +194,12 @@ func TestRegionOfRequestRecordsSplitsBySize(t *testing.T) {
 	})
 }
 
+// resolvesDoubt reports whether message would tell regionID an outcome, or ask for one on its behalf.
+func resolvesDoubt(message *wire.Message, regionID uint64) bool {
+	return message.GetResolve().GetRegionId() == regionID || message.GetQueryTransaction().GetAskingRegionId() == regionID ||
+		message.GetRecoveryAnswer().GetQuery().GetAskingRegionId() == regionID
+}
+
 func TestCommitIsFoundInTheChildOfALostParticipant(t *testing.T) {
 	for _, delay := range []time.Duration{time.Second, time.Minute} { // the outcome is in memory, or in a checkpoint
 		t.Run(delay.String(), func(t *testing.T) {
@@ -207,7 +213,7 @@ func TestCommitIsFoundInTheChildOfALostParticipant(t *testing.T) {
 				c.moveRegion(parentID, 3, 4, 5)
 				c.sleep(3 * time.Second)
 				c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
-					return message.GetResolve().GetRegionId() == inDoubtID || message.GetQueryTransaction().GetAskingRegionId() == inDoubtID
+					return resolvesDoubt(message, inDoubtID)
 				})
 				c.writeWithoutRecord("v", "b", "z")
 				c.sleep(delay)
@@ -241,7 +247,7 @@ func TestCommitIsFoundAfterASplitOfABusyRegionAtManyKeys(t *testing.T) {
 		inDoubtID := c.findRegion("z").Region.Id
 		c.sleep(3 * time.Second)
 		c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
-			return message.GetResolve().GetRegionId() == inDoubtID || message.GetQueryTransaction().GetAskingRegionId() == inDoubtID
+			return resolvesDoubt(message, inDoubtID)
 		})
 		c.moveRegion(c.findRegion("a").Region.Id, 3, 4, 5)
 		c.sleep(3 * time.Second)

@@ -123,7 +123,8 @@ func (n *Node) connectComponents() {
 		Host: h, Logger: config.Logger, Address: config.Address, Tuning: tuning, Metrics: metrics.regions, Engine: config.Engine,
 		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, 2*tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
 		Clock: &oracleclient.Clock{}, OracleServer: oracle.NewServer(h, n.outbox.queue),
-		Send: n.outbox.queue, GetClusterInfo: n.info.Load, GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
+		Send: n.outbox.queue, SendUnmonitored: n.outbox.sendUnmonitored, GetClusterInfo: n.info.Load,
+		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
 	n.WAL = wal.NewWriter(wal.Config{Host: h, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
 		if n.flusher.Flush(); duration > 0 {

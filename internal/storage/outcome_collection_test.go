@@ -68,7 +68,7 @@ func TestOutcomeLastsUntilEveryParticipantHasLoggedItsResolve(t *testing.T) {
 	const leaderIndex = 3
 	dropResolves := func(c *testCluster) func() {
 		return c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
-			return message.GetResolve() != nil && packet.To == getAddress(leaderIndex) || message.GetQueryTransaction() != nil
+			return (message.GetResolve() != nil || message.GetRecoveryAnswer() != nil) && packet.To == getAddress(leaderIndex) || message.GetQueryTransaction() != nil
 		})
 	}
 	for name, commitWithFault := range map[string]func(c *testCluster, regionID uint64) (repair func()){

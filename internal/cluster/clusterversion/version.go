@@ -32,6 +32,8 @@ const (
 	Merges
 	// IndexTypes means that every server maintains aggregate, geospatial and search indexes.
 	IndexTypes
+	// PrepareNotices means that the participants of a transaction tell each other of their prepares.
+	PrepareNotices
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 )
@@ -28,6 +29,8 @@ const (
 	// Above defaultMaxListedParticipantCount, only the first participant gets the list of all. Memory and the queries of a
 	// recovery would otherwise be quadratic.
 	defaultMaxListedParticipantCount = 16
+	// maxNoticeParticipantCount bounds the notices of a transaction, whose number is quadratic in its participants.
+	maxNoticeParticipantCount = 4
 )
 
 // errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
@@ -60,6 +63,8 @@ type attempt struct {
 	sendTime, lockTimeout time.Duration
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
 	doubtTime time.Duration
+	// hasNotices means that the participants with keys learn of a commit from the other participants.
+	hasNotices bool
 }
 
 // commit is one call of Commit or StartCommit.
@@ -131,8 +136,9 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.host.Uint64()}
 	priority, participants := wire.NewPriority(transaction.Priority), make([]*wire.Participant, len(a.participants))
 	var extraTimeout time.Duration
+	a.hasNotices = len(participants) <= min(maxNoticeParticipantCount, a.committer.maxListedParticipantCount) && a.router.info.GetClusterVersion() >= clusterversion.PrepareNotices
 	for index, member := range a.participants {
-		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID}
+		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID, NeedsNotices: a.hasNotices && member.hasKeys}
 		extraTimeout = max(extraTimeout, a.committer.extraPrepareTimeouts[member.leader.node])
 	}
 	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
@@ -259,7 +265,8 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 		}
 		resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
 		message := &wire.Message{ClusterId: a.clusterID, Body: &wire.Message_Resolve{Resolve: resolve}}
-		if commitTimestamp != 0 && !member.hasKeys { // only a second attempt of the request would wait for it
+		// Without keys, only a second attempt of the request would wait for it. A leader that has changed got no notices.
+		if commitTimestamp != 0 && (!member.hasKeys || a.hasNotices && len(a.participants) > 1 && leader == member.leader) {
 			a.outbox.QueueDeferred(leader.node.address, message)
 		} else {
 			a.outbox.Queue(leader.node.address, message)

@@ -375,9 +375,11 @@ func (x *Prepare) GetValidUntil() uint64 {
 }
 
 type Participant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // where recovery looks first
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	StoreId  uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // where recovery looks first
+	// Each other participant sends it a RecoveryAnswer, unasked, once that participant is PREPARED.
+	NeedsNotices  bool `protobuf:"varint,3,opt,name=needs_notices,json=needsNotices,proto3" json:"needs_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Participant) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *Participant) GetNeedsNotices() bool {
+	if x != nil {
+		return x.NeedsNotices
+	}
+	return false
 }
 
 // RequestRecord is stored with the region that contains routing_key, which is the request's home, or else
@@ -1534,10 +1543,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\x12!\n" +
 	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\x12\x1f\n" +
 	"\vvalid_until\x18\x1e \x01(\x04R\n" +
-	"validUntil\"E\n" +
+	"validUntil\"j\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xd5\x01\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12#\n" +
+	"\rneeds_notices\x18\x03 \x01(\bR\fneedsNotices\"\xd5\x01\n" +
 	"\rRequestRecord\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12\x12\n" +

@@ -121,6 +121,7 @@ func (m *Participant) CloneVT() *Participant {
 	r := new(Participant)
 	r.RegionId = m.RegionId
 	r.StoreId = m.StoreId
+	r.NeedsNotices = m.NeedsNotices
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -821,6 +822,16 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsNotices {
+		i--
+		if m.NeedsNotices {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -1921,6 +1932,9 @@ func (m *Participant) SizeVT() (n int) {
 	}
 	if m.StoreId != 0 {
 		n += 9
+	}
+	if m.NeedsNotices {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3028,6 +3042,26 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNotices", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNotices = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,8 +41,10 @@ type Environment struct {
 	OracleServer *oracle.Server
 
 	// Send queues a message for the end of the worker's batch.
-	Send           func(address string, message *wire.Message)
-	GetClusterInfo func() *wire.ClusterInfo
+	Send func(address string, message *wire.Message)
+	// SendUnmonitored sends a message at once, and causes no pings.
+	SendUnmonitored func(address string, message *wire.Message)
+	GetClusterInfo  func() *wire.ClusterInfo
 	// GetWatermark returns the highest timestamp that a leader of a region has reported in wire.Watermarks, for the
 	// transactions with a snapshot at or above minSnapshot. GetSettledWatermark does the same for its field settled.
 	GetWatermark, GetSettledWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp

@@ -339,6 +339,20 @@ func (l *leader) AskParticipant(participant *format.Participant, query *wire.Que
 	}
 }
 
+// SendPrepareNotice implements txn.Leader. Stores that share no region must not start to ping each other for it.
+func (l *leader) SendPrepareNotice(storeID uint64, notice *wire.Message) {
+	t := l.table
+	switch store := t.GetClusterInfo().FindStore(storeID); {
+	case store == nil:
+	case storeID == t.Peers.GetStoreID():
+		t.Send(t.Address, notice)
+	case t.Peers.GetPeer(storeID).IsLive():
+		t.Send(store.Address, notice)
+	default:
+		t.SendUnmonitored(store.Address, notice)
+	}
+}
+
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()

@@ -125,6 +125,10 @@ func (l *testLeader) AskParticipant(_ *format.Participant, query *wire.QueryTran
 	l.queries = append(l.queries, query)
 }
 
+func (l *testLeader) SendPrepareNotice(_ uint64, notice *wire.Message) {
+	l.Reply(wire.Requester{}, notice)
+}
+
 func (l *testLeader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	l.scans = append(l.scans, func() {
 		require.NoError(l.t, scan(l.GetReader()))
@@ -335,4 +339,8 @@ func withSnapshot(timestamp kv.Timestamp) prepareOption {
 
 func withTwoRegions(prepare *wire.Prepare) {
 	prepare.Participants = []*wire.Participant{{RegionId: leftRegionID}, {RegionId: rightRegionID}}
+}
+
+func withNotices(prepare *wire.Prepare) {
+	prepare.Participants = []*wire.Participant{{RegionId: leftRegionID, NeedsNotices: true}, {RegionId: rightRegionID, NeedsNotices: true}}
 }

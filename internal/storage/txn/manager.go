@@ -49,6 +49,8 @@ type Leader interface {
 	CancelGrant(kv.TransactionID)
 	// AskParticipant sends a recovery query to the stores of participant, or else to all.
 	AskParticipant(participant *format.Participant, query *wire.QueryTransaction, isBroadcast bool)
+	// SendPrepareNotice sends a message to a store, and expects no answer.
+	SendPrepareNotice(storeID uint64, notice *wire.Message)
 	// StartScan calls scan beside the region's other work, with an engine that has all the region's writes so far.
 	StartScan(scan func(engine.Reader) error, onDone func())
 }
@@ -126,6 +128,7 @@ type transaction struct {
 	lowerBound          kv.Timestamp
 	commitTimestamp     kv.Timestamp // once it is known
 	phaseTime, deadline time.Duration
+	prepareTimestamps   map[uint64]kv.Timestamp // that the other participants have reported, by region id
 	recovery            *recovery
 	lease               lease
 	mergeCount          int // of the Manager, when the timestamp was requested

@@ -116,7 +116,9 @@ func (c *cluster) startAttempt() {
 		term := c.pickLeader(regionID).Term
 		for index, part := range parts {
 			part.Id, part.Term, part.Priority.Timestamp, part.PartIndex, part.PartCount = a.id, term, priority, uint32(index), uint32(len(parts))
-			if len(regionIDs) == 2 {
+			if len(regionIDs) == 2 && nonce%2 == 0 {
+				withNotices(part)
+			} else if len(regionIDs) == 2 {
 				withTwoRegions(part)
 			}
 			c.inTransit = append(c.inTransit, func() { c.pickLeader(regionID).send(part) }, func() { c.pickLeader(regionID).send(part) })

@@ -385,8 +385,12 @@ func (m *Manager) finishPart(t *transaction, failure *wire.Failure) {
 	default:
 		m.startPhase(t, phasePrepared, m.Metrics.ReplicateSeconds)
 		m.answer(t, newStateMessage(&wire.TransactionState{State: wire.TransactionState_PREPARED, Timestamp: timestamp}))
-		if m.setTimeout(t, m.getRecoveryDelay()); t.commitTimestamp != 0 {
+		m.sendPrepareNotices(t)
+		m.setTimeout(t, m.getRecoveryDelay())
+		if t.commitTimestamp != 0 {
 			m.commit(t, t.commitTimestamp)
+		} else if t.prepareTimestamps != nil {
+			m.commitIfAllPrepared(t)
 		}
 	}
 }

@@ -23,8 +23,7 @@ const (
 // to refuse it for good. One that has wire.UnlistedRegionID among its participants polls the first for the outcome.
 type recovery struct {
 	attemptCount int
-	timestamps   map[uint64]kv.Timestamp // of the prepares known, by region id
-	knownCount   int                     // of timestamps, at the last attempt
+	knownCount   int // of transaction.prepareTimestamps, at the last attempt
 }
 
 func (m *Manager) getRecoveryDelay() time.Duration {
@@ -94,12 +93,7 @@ func (m *Manager) abort(t *transaction, isCertain bool) {
 func (m *Manager) recoverTransaction(t *transaction) {
 	regionID := m.State.Region.Id
 	if t.recovery == nil {
-		t.recovery = &recovery{timestamps: map[uint64]kv.Timestamp{regionID: t.lowerBound + 1}}
-		for _, participant := range t.parts[0].prepare.Participants {
-			if participant.IsChild { // it has had the prepare since its first state
-				t.recovery.timestamps[participant.RegionId] = t.lowerBound + 1
-			}
-		}
+		t.recovery = &recovery{}
 		m.Metrics.RecoveryCount.Inc()
 	}
 	t.recovery.attemptCount++
@@ -109,8 +103,8 @@ func (m *Manager) recoverTransaction(t *transaction) {
 		m.wakeWaiters(part)
 	}
 	// While answers arrive, repeated queries would only delay the rest.
-	hasProgress := t.recovery.attemptCount > 1 && len(t.recovery.timestamps) >= t.recovery.knownCount+minRecoveryProgress
-	if t.recovery.knownCount = len(t.recovery.timestamps); hasProgress {
+	hasProgress := t.recovery.attemptCount > 1 && len(t.prepareTimestamps) >= t.recovery.knownCount+minRecoveryProgress
+	if t.recovery.knownCount = len(t.prepareTimestamps); hasProgress {
 		return
 	}
 	participants := t.parts[0].prepare.Participants
@@ -119,7 +113,7 @@ func (m *Manager) recoverTransaction(t *transaction) {
 		participants = participants[:1]
 	}
 	for _, participant := range participants {
-		if isPolling || t.recovery.timestamps[participant.RegionId] == 0 {
+		if isPolling || !m.isKnownToBePrepared(t, participant) {
 			query := &wire.QueryTransaction{RegionId: participant.RegionId, Id: wire.NewTransactionID(t.id), AskingRegionId: regionID}
 			m.Leader.AskParticipant(participant, query, t.recovery.attemptCount > 1)
 		}
@@ -127,15 +121,17 @@ func (m *Manager) recoverTransaction(t *transaction) {
 	m.commitIfAllPrepared(t)
 }
 
-// ReceiveRecoveryAnswer takes what another participant has recorded.
+// ReceiveRecoveryAnswer takes what another participant has recorded. A notice may precede the local prepare.
 func (m *Manager) ReceiveRecoveryAnswer(answer *wire.RecoveryAnswer) {
-	t := m.byID[answer.GetQuery().GetId().ToKV()]
-	if t == nil || t.phase != phasePrepared || t.recovery == nil {
+	t, state := m.byID[answer.GetQuery().GetId().ToKV()], answer.GetState()
+	if t != nil && state.GetState() == wire.TransactionState_PREPARED {
+		t.recordPrepare(answer.Query.RegionId, state.Timestamp)
+	}
+	if t == nil || t.phase != phasePrepared {
 		return
 	}
-	switch state := answer.GetState(); state.GetState() {
+	switch state.GetState() {
 	case wire.TransactionState_PREPARED:
-		t.recovery.timestamps[answer.Query.RegionId] = state.Timestamp
 		m.commitIfAllPrepared(t)
 	case wire.TransactionState_COMMITTED:
 		if state.Timestamp > t.lowerBound {
@@ -148,18 +144,6 @@ func (m *Manager) ReceiveRecoveryAnswer(answer *wire.RecoveryAnswer) {
 	case wire.TransactionState_TOO_OLD:
 		m.abort(t, false)
 	}
-}
-
-func (m *Manager) commitIfAllPrepared(t *transaction) {
-	var commitTimestamp kv.Timestamp
-	for _, participant := range t.parts[0].prepare.Participants {
-		timestamp := t.recovery.timestamps[participant.RegionId]
-		if timestamp == 0 {
-			return
-		}
-		commitTimestamp = max(commitTimestamp, timestamp)
-	}
-	m.commit(t, commitTimestamp)
 }
 
 // NewQueryAnswer returns the message that reports state to the sender of query.

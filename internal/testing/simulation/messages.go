@@ -52,13 +52,18 @@ func newCommandKind(name string, isMatch func(*format.Command) bool) messageKind
 	return newEntryKind(name, func(entry *wire.LogEntry) bool { return slices.ContainsFunc(listCommands(entry), isMatch) })
 }
 
+// isPrepareNotice reports whether message is an answer that no recovery asked for. Such messages do the work of a resolve.
+func isPrepareNotice(message *wire.Message) bool {
+	return message.GetRecoveryAnswer() != nil && message.RequestId == 0
+}
+
 var (
 	stampRequests     = newBodyKind[*wire.Message_TimestampsRequest]("timestamp requests")
 	stampReplies      = newBodyKind[*wire.Message_Timestamps]("timestamps")
 	prepares          = newBodyKind[*wire.Message_Prepare]("prepares")
 	transactionStates = newBodyKind[*wire.Message_TransactionState]("transaction states")
 	refusals          = messageKind{"refusals", func(message *wire.Message) bool { return message.GetFailure().GetIsFinal() }}
-	resolves          = newBodyKind[*wire.Message_Resolve]("resolves")
+	resolves          = messageKind{"resolves", func(message *wire.Message) bool { return message.GetResolve() != nil || isPrepareNotice(message) }}
 	recoveryQueries   = newBodyKind[*wire.Message_QueryTransaction]("transaction queries")
 	reads             = newBodyKind[*wire.Message_Read]("reads")
 	readReplies       = newBodyKind[*wire.Message_ReadReply]("read replies")

@@ -99,9 +99,9 @@ func (p *protocol) addRefusalStep(s *state, a address, steps *steps) {
 	p.add(steps, next, "leader %d.%d refuses transaction %d", a.regionID, a.term, a.id)
 }
 
-// addResolveSteps delivers an outcome, from the coordinator or from the leader's own recovery.
+// addResolveSteps delivers an outcome, from the coordinator, from the other participant's notice or from the leader's own recovery.
 func (p *protocol) addResolveSteps(s *state, a address, steps *steps) {
-	if timestamp := p.getCommitTimestamp(s, a.id); timestamp != 0 {
+	if timestamp := p.learnCommitTimestamp(s, a); timestamp != 0 {
 		next := *s
 		lock := next.getLock(a)
 		if p.defect == commitAtOwnGrant {
@@ -127,6 +127,19 @@ func (p *protocol) addResolveSteps(s *state, a address, steps *steps) {
 	case isTooOld && p.propose(&next, a.regionID, a.term, entry{command: abortCommand, id: a.id}):
 		p.add(steps, next, "leader %d.%d is told that transaction %d is too old, and proposes its abort", a.regionID, a.term, a.id)
 	}
+}
+
+// learnCommitTimestamp returns the timestamp at which the leader may commit the transaction, or 0.
+func (p *protocol) learnCommitTimestamp(s *state, a address) uint8 {
+	own, other := s.getLock(a), &s.regions[1-a.regionID]
+	otherTimestamp := other.records[a.id].prepareTimestamp
+	switch otherLock := other.leaders[other.term].locks[a.id]; {
+	case p.defect == noticeAtProposal && own.phase == prepared && otherLock.phase == proposed:
+		return max(own.lowerBound, otherLock.lowerBound) + 1
+	case p.defect == noticesBeforeOwnPrepare && otherTimestamp != 0:
+		return max(own.lowerBound+1, otherTimestamp)
+	}
+	return p.getCommitTimestamp(s, a.id)
 }
 
 // observe records the reads and the watermarks of all leaders. Neither changes a leader, so performing

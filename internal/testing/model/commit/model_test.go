@@ -62,6 +62,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		noGathering:                  {overwrite, budget{}, exactReads},
 		prefetchedGrant:              {oneWriter, budget{}, realTimeOrder},
 		commitAtOwnGrant:             {oneWriter, budget{extraGrantCount: 1}, atomicity},
+		noticeAtProposal:             {oneWriter, budget{}, atomicity},
+		noticesBeforeOwnPrepare:      {oneWriter, budget{}, atomicity},
 		prepareWithoutTerm:           {oneWriter, budget{electionCount: 1}, exactReads},
 		refusalForgotten:             {oneWriter, budget{}, atomicity},
 		refusalAfterProposal:         {oneWriter, budget{}, atomicity},

@@ -25,6 +25,8 @@ const (
 	noGathering                  defect = "grant-before-all-have-asked"
 	prefetchedGrant              defect = "grant-before-the-transaction-starts"
 	commitAtOwnGrant             defect = "commit-at-own-grant"
+	noticeAtProposal             defect = "notice-before-the-prepare-is-durable"
+	noticesBeforeOwnPrepare      defect = "notices-commit-before-the-own-prepare"
 	validityCheckedOnce          defect = "only-first-participant-checks-validity"
 	prepareWithoutTerm           defect = "prepare-names-no-term"
 	refusalForgotten             defect = "refusal-forgotten"
