@@ -64,6 +64,7 @@ type Cache struct {
 	mutex        sync.Mutex
 	log          commitLog
 	flights      map[string]*flight
+	gapStates    map[string]gapState // by the prefix of the index
 	evictionHand clockHand
 	draft        draft
 	spans        []kv.Span // scratch space
@@ -93,6 +94,7 @@ func New(config Config) *Cache {
 		segments:    &segmentTree{},
 		delivered:   emptyFrontier{},
 		flights:     map[string]*flight{},
+		gapStates:   map[string]gapState{},
 	}
 	c.log.floor, c.fetches.hashSeed = beforeFollowing, c.hashSeed
 	c.metrics = newMetrics(config.Registerer, c)

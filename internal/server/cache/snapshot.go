@@ -45,6 +45,8 @@ type Options struct {
 	IsPreviousResolved bool
 	// CanAssumeAbsence requires a call of Snapshot.CheckAssumptions before the outcome of the run is used.
 	CanAssumeAbsence bool
+	// ReadsGaps lets a scan that misses the cache also load the keys that follow it, in an index whose scans find nothing.
+	ReadsGaps bool
 	// Blocker, if set, is told of each wait for storage.
 	Blocker Blocker
 	// IsStalled, if set, reports whether the frontier of a key has stopped advancing. The run then fails

@@ -74,6 +74,21 @@ func (n *node) findLast(key []byte, isInclusive bool) *segment {
 	return nil
 }
 
+// findFirstStart returns the lowest start of a segment that is at or above key, or nil.
+func (n *node) findFirstStart(key []byte) (start []byte) {
+	for n != nil {
+		count := n.countBelow(key, false)
+		if count < int(n.count) {
+			start = n.items[count].key
+		}
+		if count == 0 {
+			break
+		}
+		n = n.items[count-1].child
+	}
+	return start
+}
+
 // replaceItems replaces the items [start, end) and returns the node, its two halves, or nothing, as
 // the items of its parent.
 func (n *node) replaceItems(start, end int, replacements ...item) []item {

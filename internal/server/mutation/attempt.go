@@ -49,7 +49,7 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	options := cache.Options{At: x.stamp, Timeout: x.getTimeout(), CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)}
 	x.blocker = timedBlocker{worker: worker, host: x.host}
 	if worker != nil {
-		options.Blocker = &x.blocker
+		options.Blocker, options.ReadsGaps = &x.blocker, true
 	}
 	snapshot.Begin(options)
 	if x.hasWrongAssumption && x.attempt != nil {
