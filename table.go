@@ -2,8 +2,10 @@ package readset
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/codec"
@@ -54,6 +56,20 @@ func NewTable[Row any](app *App, name string, primaryKey ...string) *Table[Row] 
 	declared.checkKeyFields(primaryKey)
 	app.tables = append(app.tables, declared.declaration)
 	return declared
+}
+
+// ExpireAfter makes each row expire lifetime after the time in field, which is the JSON name of a number of milliseconds since the
+// Unix epoch. A row in which that field is nil never expires. It returns t.
+func (t *Table[Row]) ExpireAfter(field string, lifetime time.Duration) *Table[Row] {
+	definition := &t.declaration.definition
+	if definition.Lifetime != nil {
+		t.app.recordFailure("table", definition.Name, errors.New("ExpireAfter is called twice"))
+	}
+	if lifetime%time.Millisecond != 0 {
+		t.app.recordFailure("table", definition.Name, fmt.Errorf("the lifetime %v is not a multiple of 1ms", lifetime))
+	}
+	definition.Lifetime = &schema.Lifetime{Field: field, Millis: lifetime.Milliseconds()}
+	return t
 }
 
 func (t *Table[Row]) checkKeyFields(names []string) {

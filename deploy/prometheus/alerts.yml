@@ -15,6 +15,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} regions may lose their majority with one more failure. Repair needs a spare node."
+      - alert: ReadsetClockStep
+        expr: abs(readset_storage_oracle_clock_error_seconds) > 300
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The storage clocks differ from the database's time by {{ $value | humanizeDuration }}. Correct them, or run `readset cluster confirm-clock`."
       - alert: ReadsetDiskFilling
         expr: readset_storage_filesystem_available_bytes / readset_storage_filesystem_size_bytes < 0.2
         for: 5m

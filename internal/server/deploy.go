@@ -115,7 +115,11 @@ func reportDeploy(options catalog.DeployOptions, report func(message string), de
 	options.Report = func(progress catalog.Progress) {
 		if time.Since(lastReportTime) >= time.Second {
 			lastReportTime = time.Now()
-			report(fmt.Sprintf("Checking and indexing table %s: %d rows so far.", progress.Table, progress.RowCount))
+			activity := "Checking and indexing"
+			if progress.IsRewrite {
+				activity = "The deploy is live. Applying the lifetime of"
+			}
+			report(fmt.Sprintf("%s table %s: %d rows so far.", activity, progress.Table, progress.RowCount))
 		}
 	}
 	deployment, err := deploy(options)

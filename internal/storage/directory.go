@@ -82,7 +82,11 @@ func (s *directoryService) receive(to wire.Requester, message *wire.Message) {
 		case !s.isServing():
 			s.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s does not lead the system region with a quorum", s.Address).ToMessage())
 		case report == nil:
-			s.Reply(to, s.directory.AnswerStatusRequest(newest.GetTimestamp(), s.Host.Now()))
+			answer := s.directory.AnswerStatusRequest(newest.GetTimestamp(), s.Host.Now())
+			if status := answer.GetStatus(); status != nil {
+				status.ClockErrorMillis = s.OracleServer.GetClockError().Milliseconds()
+			}
+			s.Reply(to, answer)
 		case s.directory.ReceiveReport(to.Address, report, s.Host.Now()):
 			send := s.Send
 			if report.BaseId != 0 { // which shows that the last exchange worked

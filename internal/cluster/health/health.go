@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/readset/readset/internal/storage/oracle"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kvclient"
@@ -27,6 +30,8 @@ type Cluster struct {
 	// OracleLeader is empty if no leader of the system region has answered. Only Problems and the addresses,
 	// states and liveness of Nodes are known then.
 	OracleLeader string `json:"oracleLeader"`
+	// ClockErrorMillis is how far the storage nodes' clocks are ahead of the timestamps. It is 0 unless rows expire.
+	ClockErrorMillis int64 `json:"clockErrorMs"`
 
 	ClusterVersion clusterversion.Version `json:"clusterVersion"`
 	// UpgradeBlocker says why ClusterVersion does not rise to the latest that the oracle's binary supports.
@@ -169,8 +174,20 @@ func Assess(status *wire.Status) *Cluster {
 	if count := health.pinnedUnspreadRegionCount; count > 0 {
 		health.addProblem("%d of those keep their voters for up to ten minutes, since `region move --to` has set them", count)
 	}
+	health.assessClock(status.ClockErrorMillis)
 	health.IsHealthy = len(health.Problems) == 0
 	return health
+}
+
+func (h *Cluster) assessClock(errorMillis int64) {
+	h.ClockErrorMillis = errorMillis
+	switch lead := time.Duration(errorMillis) * time.Millisecond; {
+	case lead > oracle.MaxClockError:
+		h.addProblem("the storage nodes' clocks are %v ahead of the database's time, so rows expire late; correct the clocks, or if they are right, "+
+			"run `readset cluster confirm-clock`", lead.Round(time.Second))
+	case lead < -oracle.MaxClockError:
+		h.addProblem("the storage nodes' clocks are %v behind the database's time, so a row dated by such a clock expires early; correct the clocks", -lead.Round(time.Second))
+	}
 }
 
 func (h *Cluster) addProblem(format string, arguments ...any) {

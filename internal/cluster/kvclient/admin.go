@@ -101,6 +101,11 @@ func (a *admin) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) e
 	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
 }
 
+// GuardClock keeps timestamps from following large steps of the time of day, from now on. It requires clusterversion.Expiry.
+func (a *admin) GuardClock(timeout time.Duration) error {
+	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_GuardClock{GuardClock: true}}, timeout)
+}
+
 // GetStatus returns the system leader's view of the cluster, which is up to a second old. It gives a
 // new leader a moment to hear of every region; see HasAllRegions.
 func (a *admin) GetStatus(timeout time.Duration) (*wire.Status, error) {

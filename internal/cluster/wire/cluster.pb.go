@@ -305,9 +305,10 @@ type ClusterInfo struct {
 	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	AdvertisedAddress string   `protobuf:"bytes,13,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	// Only in the answer to a request with a store id: the store is a copy that is unverified, or has a replica that has not caught up.
-	IsWaitingCopy bool `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWaitingCopy  bool `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
+	IsClockGuarded bool `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"` // see SystemRequest.guard_clock
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -459,6 +460,13 @@ func (x *ClusterInfo) GetIsWaitingCopy() bool {
 	return false
 }
 
+func (x *ClusterInfo) GetIsClockGuarded() bool {
+	if x != nil {
+		return x.IsClockGuarded
+	}
+	return false
+}
+
 // StoreRecord is one formatted disk. Its id is random.
 type StoreRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -530,13 +538,12 @@ func (x *StoreRecord) GetState() StoreRecord_State {
 
 // SnapshotProtection keeps the versions that a read at timestamp needs, until the oracle passes expiry.
 type SnapshotProtection struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Expiry           uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	KeepsOnlyExpired bool                   `protobuf:"varint,4,opt,name=keeps_only_expired,json=keepsOnlyExpired,proto3" json:"keeps_only_expired,omitempty"` // it keeps the values that expire above timestamp, and no overwritten or deleted versions
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Expiry        uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotProtection) Reset() {
@@ -590,13 +597,6 @@ func (x *SnapshotProtection) GetExpiry() uint64 {
 	return 0
 }
 
-func (x *SnapshotProtection) GetKeepsOnlyExpired() bool {
-	if x != nil {
-		return x.KeepsOnlyExpired
-	}
-	return false
-}
-
 // SystemRequest changes the state of the system region. Each is safe to repeat. Answer: Done.
 type SystemRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -611,6 +611,7 @@ type SystemRequest struct {
 	//	*SystemRequest_MarkFormed
 	//	*SystemRequest_RequireVersion
 	//	*SystemRequest_ActivateVersion
+	//	*SystemRequest_GuardClock
 	Change                 isSystemRequest_Change `protobuf_oneof:"change"`
 	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // with mark_formed, it lowers that of ClusterInfo
 	unknownFields          protoimpl.UnknownFields
@@ -735,6 +736,15 @@ func (x *SystemRequest) GetActivateVersion() uint32 {
 	return 0
 }
 
+func (x *SystemRequest) GetGuardClock() bool {
+	if x != nil {
+		if x, ok := x.Change.(*SystemRequest_GuardClock); ok {
+			return x.GuardClock
+		}
+	}
+	return false
+}
+
 func (x *SystemRequest) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil && x.MaxLegacyRequestMillis != nil {
 		return *x.MaxLegacyRequestMillis
@@ -782,6 +792,10 @@ type SystemRequest_ActivateVersion struct {
 	ActivateVersion uint32 `protobuf:"varint,11,opt,name=activate_version,json=activateVersion,proto3,oneof"` // raises ClusterInfo.active_version; proposed by the directory
 }
 
+type SystemRequest_GuardClock struct {
+	GuardClock bool `protobuf:"varint,30,opt,name=guard_clock,json=guardClock,proto3,oneof"` // from now on, timestamps follow no large step of the time of day but through skip_to_timestamp
+}
+
 func (*SystemRequest_Join) isSystemRequest_Change() {}
 
 func (*SystemRequest_SetStoreState) isSystemRequest_Change() {}
@@ -799,6 +813,8 @@ func (*SystemRequest_MarkFormed) isSystemRequest_Change() {}
 func (*SystemRequest_RequireVersion) isSystemRequest_Change() {}
 
 func (*SystemRequest_ActivateVersion) isSystemRequest_Change() {}
+
+func (*SystemRequest_GuardClock) isSystemRequest_Change() {}
 
 // ActivateCatalog fails with CATALOG_CHANGED if the current version is neither of the two.
 type ActivateCatalog struct {
@@ -1742,14 +1758,15 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type Status struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Info           *ClusterInfo           `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Timestamp      uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // the newest issued
-	Stores         []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	Regions        []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                     // the system region, then by start key
-	UpgradeBlocker string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"` // why the cluster version is below the latest that the leader supports, for operators
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Info             *ClusterInfo           `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // the newest issued
+	Stores           []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	Regions          []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                                 // the system region, then by start key
+	UpgradeBlocker   string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"`             // why the cluster version is below the latest that the leader supports, for operators
+	ClockErrorMillis int64                  `protobuf:"zigzag64,30,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"` // how far the time of day is ahead of a guarded oracle
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1815,6 +1832,13 @@ func (x *Status) GetUpgradeBlocker() string {
 		return x.UpgradeBlocker
 	}
 	return ""
+}
+
+func (x *Status) GetClockErrorMillis() int64 {
+	if x != nil {
+		return x.ClockErrorMillis
+	}
+	return 0
 }
 
 type StoreStatus struct {
@@ -1887,7 +1911,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xf6\x05\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xa0\x06\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1909,7 +1933,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
 	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +
-	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopyJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
+	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopy\x12(\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuardedJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1920,12 +1945,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\f\n" +
-	"\bREPLACED\x10\x03\"\x88\x01\n" +
+	"\bREPLACED\x10\x03\"Z\n" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\x12,\n" +
-	"\x12keeps_only_expired\x18\x04 \x01(\bR\x10keepsOnlyExpired\"\xcf\x04\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xf2\x04\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -1937,7 +1961,9 @@ const file_cluster_proto_rawDesc = "" +
 	"markFormed\x12)\n" +
 	"\x0frequire_version\x18\n" +
 	" \x01(\rH\x00R\x0erequireVersion\x12+\n" +
-	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12>\n" +
+	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12!\n" +
+	"\vguard_clock\x18\x1e \x01(\bH\x00R\n" +
+	"guardClock\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"w\n" +
@@ -2042,13 +2068,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10has_manual_start\x18\f \x01(\bR\x0ehasManualStart\x12.\n" +
 	"\x13has_legacy_requests\x18\r \x01(\bR\x11hasLegacyRequestsB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
-	"\rStatusRequest\"\xd8\x01\n" +
+	"\rStatusRequest\"\x86\x02\n" +
 	"\x06Status\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.readset.ClusterInfoR\x04info\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x06stores\x18\x03 \x03(\v2\x14.readset.StoreStatusR\x06stores\x12/\n" +
 	"\aregions\x18\x04 \x03(\v2\x15.readset.RegionReportR\aregions\x12'\n" +
-	"\x0fupgrade_blocker\x18\x05 \x01(\tR\x0eupgradeBlocker\"\x90\x01\n" +
+	"\x0fupgrade_blocker\x18\x05 \x01(\tR\x0eupgradeBlocker\x12,\n" +
+	"\x12clock_error_millis\x18\x1e \x01(\x12R\x10clockErrorMillis\"\x90\x01\n" +
 	"\vStoreStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.readset.StoreRecordR\x06record\x12%\n" +
 	"\x0esilence_millis\x18\x02 \x01(\x04R\rsilenceMillis\x12,\n" +
@@ -2148,6 +2175,7 @@ func file_cluster_proto_init() {
 		(*SystemRequest_MarkFormed)(nil),
 		(*SystemRequest_RequireVersion)(nil),
 		(*SystemRequest_ActivateVersion)(nil),
+		(*SystemRequest_GuardClock)(nil),
 	}
 	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}

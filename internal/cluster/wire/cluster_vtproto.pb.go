@@ -75,6 +75,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.FounderAddress = m.FounderAddress
 	r.AdvertisedAddress = m.AdvertisedAddress
 	r.IsWaitingCopy = m.IsWaitingCopy
+	r.IsClockGuarded = m.IsClockGuarded
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -133,7 +134,6 @@ func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
-	r.KeepsOnlyExpired = m.KeepsOnlyExpired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -246,6 +246,15 @@ func (m *SystemRequest_ActivateVersion) CloneVT() isSystemRequest_Change {
 	}
 	r := new(SystemRequest_ActivateVersion)
 	r.ActivateVersion = m.ActivateVersion
+	return r
+}
+
+func (m *SystemRequest_GuardClock) CloneVT() isSystemRequest_Change {
+	if m == nil {
+		return (*SystemRequest_GuardClock)(nil)
+	}
+	r := new(SystemRequest_GuardClock)
+	r.GuardClock = m.GuardClock
 	return r
 }
 
@@ -569,6 +578,7 @@ func (m *Status) CloneVT() *Status {
 	r.Info = m.Info.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.UpgradeBlocker = m.UpgradeBlocker
+	r.ClockErrorMillis = m.ClockErrorMillis
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreStatus, len(rhs))
 		for k, v := range rhs {
@@ -726,6 +736,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClockGuarded {
+		i--
+		if m.IsClockGuarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RelayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
@@ -949,16 +971,6 @@ func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepsOnlyExpired {
-		i--
-		if m.KeepsOnlyExpired {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Expiry != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
 		i--
@@ -1180,6 +1192,25 @@ func (m *SystemRequest_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivateVersion))
 	i--
 	dAtA[i] = 0x58
+	return len(dAtA) - i, nil
+}
+func (m *SystemRequest_GuardClock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemRequest_GuardClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.GuardClock {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
 func (m *ActivateCatalog) MarshalVT() (dAtA []byte, err error) {
@@ -2089,6 +2120,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockErrorMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockErrorMillis)<<1)^uint64((m.ClockErrorMillis>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.UpgradeBlocker) > 0 {
 		i -= len(m.UpgradeBlocker)
 		copy(dAtA[i:], m.UpgradeBlocker)
@@ -2296,6 +2334,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.RelayCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
 	}
+	if m.IsClockGuarded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2338,9 +2379,6 @@ func (m *SnapshotProtection) SizeVT() (n int) {
 	}
 	if m.Expiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expiry))
-	}
-	if m.KeepsOnlyExpired {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2461,6 +2499,15 @@ func (m *SystemRequest_ActivateVersion) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
+	return n
+}
+func (m *SystemRequest_GuardClock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *ActivateCatalog) SizeVT() (n int) {
@@ -2826,6 +2873,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.UpgradeBlocker)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockErrorMillis != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockErrorMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3459,6 +3509,26 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClockGuarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3702,26 +3772,6 @@ func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOnlyExpired", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsOnlyExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4058,6 +4108,27 @@ func (m *SystemRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Change = &SystemRequest_ActivateVersion{ActivateVersion: v}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &SystemRequest_GuardClock{GuardClock: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6411,6 +6482,27 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UpgradeBlocker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockErrorMillis", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockErrorMillis = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

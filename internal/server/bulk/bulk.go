@@ -29,6 +29,8 @@ const (
 	// ExportPath answers a GET with the rows of each table parameter, or of all tables, at one
 	// snapshot. Each line is a row, or an array that holds one ExportEvent.
 	ExportPath = "/admin/export"
+	// PastExportPath is ExportPath for the time in the parameter at, which a server of an earlier release would ignore.
+	PastExportPath = ExportPath + "/past"
 )
 
 const storageTimeout = 30 * time.Second
@@ -42,14 +44,16 @@ type Service struct {
 
 // ListEndpoints returns the endpoints at the paths of this package.
 func (s *Service) ListEndpoints() []admin.Endpoint {
+	serveExport := func(request admin.Request) (any, error) {
+		return nil, s.serveExport(request.Writer, request.Parameters)
+	}
 	return []admin.Endpoint{
 		{Pattern: "GET " + SchemaPath, Serve: s.serveSchema},
 		{Pattern: "POST " + ImportPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveImport},
 		{Pattern: "POST " + StartPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveStart},
 		{Pattern: "POST " + FinishPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveFinish},
-		{Pattern: "GET " + ExportPath, Serve: func(request admin.Request) (any, error) {
-			return nil, s.serveExport(request.Writer, request.Parameters)
-		}},
+		{Pattern: "GET " + ExportPath, Serve: serveExport},
+		{Pattern: "GET " + PastExportPath, Serve: serveExport},
 	}
 }
 

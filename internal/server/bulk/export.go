@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/server/function"
+
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -45,25 +47,25 @@ type commitFinder interface {
 }
 
 func (s *Service) serveExport(writer http.ResponseWriter, parameters url.Values) error {
-	at, current, err := s.getFreshSchema()
+	state, err := s.findState(parameters.Get("at"))
 	if err != nil {
 		return err
 	}
-	names := parameters["table"]
+	current, names := state.schema, parameters["table"]
 	for _, name := range names {
 		if _, err := findTable(current, name); err != nil {
 			return err
 		}
 	}
 	if protector, ok := s.Store.(snapshotProtector); ok {
-		release, err := protector.ProtectSnapshot(at.Timestamp, storageTimeout)
+		release, err := protector.ProtectSnapshot(state.timestamp, storageTimeout)
 		if err != nil {
 			return err
 		}
 		defer release()
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
-	reader := snapshotReader{store: s.Store, at: at, isSalvage: parameters.Get("salvage") == "true", commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
+	reader := snapshotReader{store: s.Store, at: state.stamp, timestamp: state.timestamp, isSalvage: parameters.Get("salvage") == "true", commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
 	for position, exported := range current.Tables {
 		if len(names) > 0 && !slices.Contains(names, exported.Name) {
 			continue
@@ -79,9 +81,9 @@ func (s *Service) serveExport(writer http.ResponseWriter, parameters url.Values)
 	if err == nil {
 		err = reader.checkDoubts()
 	}
-	events := []ExportEvent{{Timestamp: at.Timestamp}}
+	events := []ExportEvent{{Timestamp: state.timestamp}}
 	if err != nil {
-		events[0] = ExportEvent{Error: err.Error()}
+		events[0] = ExportEvent{Error: function.GetMessage(explainTooOld(err, state.timestamp))}
 	} else {
 		events = append(reader.doubtEvents, events...)
 	}
@@ -97,8 +99,9 @@ func (s *Service) serveExport(writer http.ResponseWriter, parameters url.Values)
 // each transaction with such a lock that some available region has committed. Any other transaction in doubt fails the export:
 // a region that is now lost may have committed it, and later transactions may have read its writes there.
 type snapshotReader struct {
-	store kv.Store
-	at    kv.Stamp
+	store     kv.Store
+	at        kv.Stamp
+	timestamp kv.Timestamp // at which rows count as expired; see exportedState
 	// isSalvage omits the transactions in doubt instead, so that the rows may be the state at no timestamp.
 	isSalvage    bool
 	ignoresLocks bool
@@ -129,8 +132,12 @@ func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.Read
 
 // readAfterCommits returns a page that lacks no write of a transaction that is known to have committed.
 func (r *snapshotReader) readAfterCommits(span kv.Span) (kv.ReadResult, error) {
+	isRestored := r.timestamp < r.at.Timestamp
 	for deadline := time.Now().Add(storageTimeout); time.Now().Before(deadline); time.Sleep(resolveDelay) {
-		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks}}, storageTimeout)
+		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks, IncludesExpired: isRestored}}, storageTimeout)
+		if err == nil && isRestored { // fails if the region may have removed a row that was live at r.timestamp
+			_, err = r.store.Read(kv.Stamp{Timestamp: r.timestamp}, []kv.ReadRange{{Span: kv.Span{Start: span.Start}}}, storageTimeout)
+		}
 		if err != nil {
 			return kv.ReadResult{}, err
 		}
@@ -208,7 +215,11 @@ func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *sch
 		}
 		lines = lines[:0]
 		for _, row := range page.Pairs {
-			if lines, err = exported.AppendRowJSON(lines, row.Value); err != nil {
+			if kv.IsExpired(row.Key, row.Value, reader.timestamp) {
+				continue
+			}
+			content, _ := kv.SplitExpiry(row.Key, row.Value)
+			if lines, err = exported.AppendRowJSON(lines, content); err != nil {
 				return err
 			}
 			lines = append(lines, '\n')

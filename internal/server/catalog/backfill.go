@@ -19,32 +19,30 @@ type backfillStep struct {
 	stall       *stallTimer
 	isEnforced  bool
 	ownerID     uint64
-	release     *release
+	release     *release // nil for a rewrite of expiries
+	progressKey []byte
 	tables      []*schema.Table
 	maxRowCount int
 	progress    storedProgress
 }
 
 func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-	report, err := snapshot.Get(getViolationKey(s.release.ID))
-	if err != nil {
+	if err := s.checkViolation(snapshot); err != nil {
 		return nil, err
 	}
-	if report != nil {
-		return nil, &table.RowViolation{Text: string(report)}
-	}
-	progressKey := getProgressKey(s.release.ID)
-	encoded, err := snapshot.Get(progressKey)
+	encoded, err := snapshot.Get(s.progressKey)
 	if err == nil {
 		err = s.decodeProgress(encoded)
 	}
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("read the progress of release %d: %w", s.release.ID, err)
+		return nil, fmt.Errorf("read the progress of the backfill: %w", err)
+	case s.progress.DoneTableCount == len(s.tables) && at.Timestamp < s.progress.LastSkippedExpiry:
+		return nil, errMustWait
 	case s.progress.DoneTableCount == len(s.tables) && !s.needsQueueCheck(at):
 		return nil, errBackfillEnded
 	case s.progress.OwnerID != s.ownerID && s.stall.measure(at, encoded) < takeoverDelay:
-		return nil, errOtherOwner
+		return nil, errMustWait
 	case s.progress.OwnerID != s.ownerID:
 		s.progress.SnapshotTime = at.Timestamp // the stored one may precede a restore, which wrote every row above it
 	}
@@ -56,7 +54,19 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 	}
 	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
 	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
-	return append(writes, kv.Pair{Key: progressKey, Value: encodeJSON(s.progress)}), err
+	return append(writes, kv.Pair{Key: s.progressKey, Value: encodeJSON(s.progress)}), err
+}
+
+// checkViolation returns what a mutation has reported about the release.
+func (s *backfillStep) checkViolation(snapshot function.Snapshot) error {
+	if s.release == nil {
+		return nil
+	}
+	report, err := snapshot.Get(getViolationKey(s.release.ID))
+	if report != nil {
+		return &table.RowViolation{Text: string(report)}
+	}
+	return err
 }
 
 // decodeProgress sets s.progress. encoded is nil before the first batch.
@@ -98,8 +108,13 @@ func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, chan
 		return nil, err
 	}
 	keys := make([][]byte, len(listed.Pairs))
+	clock := snapshot.GetClock()
+	clock.Timestamp += kv.Timestamp(expiryMargin.Microseconds())
 	for position, row := range listed.Pairs {
 		keys[position] = row.Key
+		if _, expiry := kv.SplitExpiry(row.Key, row.Value); expiry <= clock.Timestamp {
+			s.progress.LastSkippedExpiry = max(s.progress.LastSkippedExpiry, expiry)
+		}
 	}
 	s.progress.ResumeKey = listed.ResumeKey
 	batch := table.Backfill{Table: changed}

@@ -283,12 +283,16 @@ var errVersionTaken = errors.New("another record has this catalog version")
 func (c *Catalog) publish(ctx context.Context, base *program, next record, listWrites mutation.Body) (version uint64, err error) {
 	next.FormatVersion = next.getFormatVersion()
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
+	if err := c.guardClock(base.record, &next); err != nil {
+		return 0, err
+	}
 	// Versions increase, because this one is issued after base became current.
 	at, err := c.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return 0, err
 	}
 	version = at.Timestamp
+	next.PreviousVersion, next.StaleExpiries = base.version, findStaleExpiries(base.record, &next, version)
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
 	written := kv.Pair{Key: getRecordKey(version), Value: encodeStored(next.assignIDs(version))}
 	err = c.transact(base, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {

@@ -41,6 +41,8 @@ type Progress struct {
 	TableNumber int    `json:"tableNumber"` // of Table, from 1
 	TableCount  int    `json:"tableCount"`
 	RowCount    int64  `json:"rowCount"` // in all tables
+	// IsRewrite means that the schema is active, and that the rows are getting its shorter lifetime.
+	IsRewrite bool `json:"isRewrite,omitzero"`
 }
 
 // storedProgress is committed with each batch, so the work survives the server that does it.
@@ -53,6 +55,8 @@ type storedProgress struct {
 	// The scan of a table covers the keys below EndKey that exist at SnapshotTime. Mutations check and index later rows themselves.
 	EndKey       []byte       `json:"endKey,omitempty"`
 	SnapshotTime kv.Timestamp `json:"snapshotTime,omitzero"`
+	// LastSkippedExpiry is the latest expiry among the rows that were skipped; see expiryMargin.
+	LastSkippedExpiry kv.Timestamp `json:"lastSkippedExpiry,omitzero"`
 	// Queue is valid only for one catalog version, during which no value is added.
 	Queue queueProgress `json:"queue,omitzero"`
 }
@@ -74,7 +78,7 @@ func listChangedTables(compiled *schema.Schema) []*schema.Table {
 
 // Reasons for which a backfill transaction has nothing to commit.
 var (
-	errOtherOwner    = errors.New("another server advances the schema change")
+	errMustWait      = errors.New("another server advances the schema change, or skipped rows have yet to expire")
 	errBackfillEnded = errors.New("all rows are checked")
 )
 
@@ -88,6 +92,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		isEnforced:  current.record.IsEnforced,
 		ownerID:     c.ownerID,
 		release:     current.record.Target,
+		progressKey: getProgressKey(current.record.Target.ID),
 		tables:      listChangedTables(current.schema),
 		maxRowCount: backfillRowCount,
 	}
@@ -101,7 +106,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	switch {
 	case err == nil:
 		return step.describeProgress(), true, nil
-	case errors.Is(err, errOtherOwner):
+	case errors.Is(err, errMustWait):
 		return step.describeProgress(), false, nil
 	case isViolation:
 		next.Target, next.IsEnforced = nil, false

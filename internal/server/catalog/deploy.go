@@ -124,6 +124,11 @@ func (c *Catalog) completeRelease(next release, current *record, definition sche
 			return release{}, err
 		}
 	}
+	if name := merged.FindExpiringTable(); name != "" {
+		if err := c.checkClusterVersion(clusterversion.Expiry, "expireAfter of table "+name); err != nil {
+			return release{}, err
+		}
+	}
 	next.Layout = current.Active.Layout.Evolve(merged)
 	return next, next.checkSize()
 }

@@ -234,6 +234,8 @@ func (l *changeList) compareTables(subject string, previous, next schema.TableLa
 	before, after := &previous.Definition, &next.Definition
 	if previous.PrimaryID != next.PrimaryID {
 		l.addChanged(subject, "gets another primary key", true)
+	} else {
+		l.compareLifetimes(subject, before.Lifetime, after.Lifetime)
 	}
 	l.compareFields(before.Fields, after.Fields, func(field schema.Field) string { return "field " + after.Name + "." + field.Name }, false)
 	getSubject := func(index schema.IndexDefinition) string { return "index " + after.Name + "." + index.Name }

@@ -37,6 +37,8 @@ func (c *Catalog) maintain(ctx context.Context) {
 		case err != nil:
 		case current.record.Target != nil:
 			_, isOwner, err = c.advanceChange(ctx, current, at)
+		case current.record.StaleExpiries.PrimaryIDs != nil:
+			_, isOwner, err = c.advanceRewrite(ctx, current)
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
 				maintainedVersion = current.version

@@ -28,6 +28,8 @@ const (
 	indexKindsFormatVersion = 4
 	// indexTypesFormatVersion is likewise used only with an aggregate, geospatial or search index.
 	indexTypesFormatVersion = 5
+	// lifetimeFormatVersion is used only with a table whose rows expire.
+	lifetimeFormatVersion = 6
 
 	storageTimeout = 10 * time.Second
 
@@ -51,7 +53,12 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
+	// publish sets these two. PreviousVersion is 0 in the first record, and in a record that an earlier release wrote.
+	PreviousVersion uint64        `json:"previousVersion,omitzero"`
+	StaleExpiries   staleExpiries `json:"staleExpiries,omitzero"`
 	deployOrder
+
+	endsRewrite bool // tells publish that the rows of StaleExpiries have been rewritten
 }
 
 // release is a schema and the code that runs on it.
@@ -121,6 +128,9 @@ func (r *release) hasTypedIndex() bool {
 
 // getFormatVersion returns the lowest format version that has the content of r.
 func (r *record) getFormatVersion() int {
+	if r.Active.hasLifetime() || r.Target.hasLifetime() {
+		return lifetimeFormatVersion
+	}
 	if r.Active.hasTypedIndex() || r.Target.hasTypedIndex() {
 		return indexTypesFormatVersion
 	}
@@ -132,7 +142,7 @@ func (r *record) getFormatVersion() int {
 
 func (r *record) compileSchema() *schema.Schema {
 	if r.Target == nil {
-		return schema.Compile(r.Active.Layout, nil)
+		return r.markStaleTables(schema.Compile(r.Active.Layout, nil))
 	}
 	target := &schema.Target{Layout: r.Target.Layout, GoCheck: r.Target.GoCheck}
 	if r.Active.Go.lacksGoConstraints() && !r.isCheckingLegacyRows() {
@@ -145,7 +155,7 @@ func (r *record) compileSchema() *schema.Schema {
 	if !r.IsEnforced {
 		target.ViolationKey = getViolationKey(r.Target.ID)
 	}
-	return schema.Compile(r.Active.Layout, target)
+	return r.markStaleTables(schema.Compile(r.Active.Layout, target))
 }
 
 // A release's progress and violation follow
@@ -211,9 +221,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	var decoded record
 	err = json.Unmarshal(encoded, &decoded)
-	if decoded.FormatVersion > indexTypesFormatVersion {
+	if decoded.FormatVersion > lifetimeFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
-			"only up to version %d; upgrade it", decoded.FormatVersion, indexTypesFormatVersion)
+			"only up to version %d; upgrade it", decoded.FormatVersion, lifetimeFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog record: %w", err)

@@ -35,16 +35,21 @@ type rollout struct {
 	needsPreload   bool
 	localStartTime time.Time
 
-	releaseID   uint64 // 0 until the release is the target or active
-	changes     []Change
-	hasProposed bool
-	isDone      bool
-	deployed    component // the code of this deploy's language
+	releaseID        uint64 // 0 until the release is the target or active
+	changes          []Change
+	hasProposed      bool
+	isDone           bool
+	shortensLifetime bool
+	deployed         component // the code of this deploy's language
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
 func (r *rollout) run(ctx context.Context) (Deployment, error) {
-	err := r.advanceUntilDone(ctx)
+	err := r.advanceUntilDone(ctx, r.advance)
+	if err == nil && r.shortensLifetime && !r.IsDryRun {
+		r.isDone = false
+		err = r.advanceUntilDone(ctx, r.awaitRewrite)
+	}
 	switch {
 	case IsOutage(err) && r.hasProposed:
 		return Deployment{}, function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
@@ -59,9 +64,9 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	}, nil
 }
 
-func (r *rollout) advanceUntilDone(ctx context.Context) error {
+func (r *rollout) advanceUntilDone(ctx context.Context, advance func(context.Context) (time.Duration, error)) error {
 	for lastSuccessTime := time.Now(); ; {
-		delay, err := r.advance(ctx)
+		delay, err := advance(ctx)
 		_, isRefusal := errors.AsType[*function.Error](err)
 		early, isEarly := errors.AsType[*earlyRefusal](err)
 		switch {
@@ -106,7 +111,11 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
 		return 0, errReplacedDeploy
 	}
-	progress, isOwner, err := r.advanceChange(ctx, current, at)
+	return r.reportStep(r.advanceChange(ctx, current, at))
+}
+
+// reportStep returns the delay before the next step of a backfill.
+func (r *rollout) reportStep(progress Progress, isOwner bool, err error) (time.Duration, error) {
 	if err == nil && progress.Table != "" && r.Report != nil {
 		r.Report(progress)
 	}
@@ -147,6 +156,9 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		return err
 	}
 	if r.changes, err = listChanges(&stored.Active, &next, activeSignatures, signatures, active.code); err != nil {
+		return err
+	}
+	if err := r.countRemovedRows(&stored.Active, &next, at); err != nil {
 		return err
 	}
 	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) // a deploy that was allowed

@@ -19,6 +19,7 @@ const (
 	JobQueue          Area = 'j'
 	JobRecords        Area = 'k'
 	ServerLeases      Area = 'l'
+	LastRestore       Area = 'r'
 	ServerReports     Area = 's'
 	CatalogVersions   Area = 'v'
 	WaitingGoVersions Area = 'w'
@@ -33,6 +34,7 @@ var descriptions = map[Area]string{
 	JobQueue:          "job queue",
 	JobRecords:        "job records",
 	ServerLeases:      "server leases",
+	LastRestore:       "last restore",
 	ServerReports:     "server reports",
 	CatalogVersions:   "versions",
 	WaitingGoVersions: "waiting Go versions",

@@ -38,6 +38,7 @@ type TableDefinition struct {
 	Fields     []Field           `json:"fields"`
 	PrimaryKey []string          `json:"primaryKey,omitempty"`
 	Indexes    []IndexDefinition `json:"indexes,omitempty"`
+	Lifetime   *Lifetime         `json:"expireAfter,omitzero"`
 }
 
 // ParseDefinition parses and verifies the JSON form of a schema.
@@ -101,6 +102,9 @@ func (t *TableDefinition) verify() error {
 	}
 	if err := t.verifyKey(t.getPrimaryKey(), true); err != nil {
 		return fmt.Errorf("primary key: %w", err)
+	}
+	if err := t.verifyLifetime(); err != nil {
+		return fmt.Errorf("expireAfter: %w", err)
 	}
 	if len(t.Indexes) > MaxIndexCount {
 		return fmt.Errorf("%d indexes exceed the limit of %d", len(t.Indexes), MaxIndexCount)

@@ -20,6 +20,9 @@ func (t *TableDefinition) verifyIndex(declared IndexDefinition) error {
 	if !isComplete || declared.IsUnique {
 		return errors.New("its type and its options do not fit together")
 	}
+	if declared.Type == index.Aggregate && t.Lifetime != nil {
+		return errors.New("an aggregate cannot count rows that expire, since expiry is no write; remove the index or expireAfter")
+	}
 	for _, names := range [][]string{declared.Fields, declared.ValueFields} {
 		if len(names) == 0 {
 			continue

@@ -32,6 +32,10 @@ type Table struct {
 	Primary         *Index
 	Indexes         []*Index // the secondary indexes that functions can read
 	HasGeneratedKey bool
+	Lifetime        *Lifetime // or nil
+	// HasStaleExpiries means that a change of the lifetime has yet to reach some rows, so that their stored expiry may differ from
+	// ComputeExpiry. It is never earlier than Lifetime gives, and always equals the expiry of the row's index entries.
+	HasStaleExpiries bool
 	// Change is what a schema change in progress requires of the rows, or nil.
 	Change *Change
 
@@ -80,6 +84,8 @@ type Change struct {
 	NewIndexes []*Index
 	// QueuePrefix is that of GoCheck.QueueID, or nil.
 	QueuePrefix []byte
+
+	longerLived *Table // the successor, if some rows may expire later in it
 }
 
 // Compile prepares active. target is nil unless a schema change is in progress.
@@ -99,6 +105,7 @@ func Compile(active Layout, target *Target) *Schema {
 		table := compileTable(&layout)
 		if target != nil {
 			table.Change = computeChange(&layout, successors[layout.PrimaryID], target)
+			table.HasStaleExpiries = table.Change != nil && table.Change.longerLived != nil
 		}
 		compiled.Tables = append(compiled.Tables, table)
 		compiled.tablesByName[table.Name] = table
@@ -112,6 +119,7 @@ func compileTable(layout *TableLayout) *Table {
 		Name:            definition.Name,
 		Columns:         make([]Column, len(layout.Columns)),
 		HasGeneratedKey: definition.hasGeneratedKey(),
+		Lifetime:        definition.Lifetime,
 		columnsByName:   map[string]*Column{},
 		labels:          make([]string, len(layout.Columns)),
 	}
@@ -158,7 +166,10 @@ func computeChange(current, next *TableLayout, target *Target) *Change {
 			change.NewIndexes = append(change.NewIndexes, successor.Indexes[position])
 		}
 	}
-	if change.Successor == nil && change.NewIndexes == nil {
+	if next.Definition.Lifetime.MayOutlast(current.Definition.Lifetime) {
+		change.longerLived = successor
+	}
+	if change.Successor == nil && change.longerLived == nil && change.NewIndexes == nil {
 		return nil
 	}
 	return change

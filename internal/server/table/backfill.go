@@ -14,7 +14,8 @@ import (
 )
 
 // Backfill checks a batch of existing rows against Table.Change, and collects their entries in the new indexes. A row that
-// the change refuses causes a *RowViolation.
+// the change refuses causes a *RowViolation. If Table.HasStaleExpiries, it also writes each row and its other entries again, and
+// then needs no Change.
 type Backfill struct {
 	Table *schema.Table
 	// ByteCount is the size of the rows and entries so far.
@@ -46,8 +47,34 @@ func (b *Backfill) AddRow(row kv.Pair) error {
 		return fmt.Errorf("table %q, key %q: %w", b.Table.Name, row.Key, err)
 	}
 	b.ByteCount += len(row.Key) + len(row.Value)
-	if err := b.addEntries(row, fields); err != nil {
-		return newRowViolation(b.Table, row.Value, err)
+	firstIndex := len(b.entries)
+	if b.Table.Change != nil {
+		if err := b.addEntries(row, fields); err != nil {
+			return newRowViolation(b.Table, row.Value, err)
+		}
+	}
+	if b.Table.HasStaleExpiries {
+		if err := b.addRewrites(row, fields); err != nil {
+			return fmt.Errorf("table %q, key %q: %w", b.Table.Name, row.Key, err)
+		}
+	}
+	addExpiry(b.entries[firstIndex:], b.Table.ComputeExpiry(fields))
+	return nil
+}
+
+// addRewrites adds the row and its entries in the existing indexes.
+func (b *Backfill) addRewrites(row kv.Pair, fields []value.Value) error {
+	b.entries = append(b.entries, row)
+	primaryKey := row.Key[len(b.Table.Primary.Prefix):]
+	for _, target := range b.Table.Indexes {
+		entries, err := target.Kind.AppendEntries(nil, fields, primaryKey)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			pair := entry.ToPair(primaryKey)
+			b.entries, b.ByteCount = append(b.entries, pair), b.ByteCount+len(pair.Key)+len(pair.Value)
+		}
 	}
 	return nil
 }

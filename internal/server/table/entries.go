@@ -17,10 +17,11 @@ import (
 type rowChange struct {
 	primaryKey        []byte // without the table's prefix
 	oldFields, fields []value.Value
+	changesExpiry     bool // so the entries that stay are written too
 }
 
 func (c *rowChange) affectsIndex(target *schema.Index) bool {
-	return c.oldFields == nil || c.fields == nil || slices.ContainsFunc(target.Columns, func(column *schema.Column) bool {
+	return c.changesExpiry || c.oldFields == nil || c.fields == nil || slices.ContainsFunc(target.Columns, func(column *schema.Column) bool {
 		return column.ID < len(c.fields) && c.oldFields[column.ID] != c.fields[column.ID]
 	})
 }
@@ -59,11 +60,14 @@ func (s *Session) appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, ch
 			pairs = append(pairs, kv.Pair{Key: entry.Key})
 		}
 		for _, entry := range entries {
-			if hasEntry(oldEntries, entry) {
+			isOld := hasEntry(oldEntries, entry)
+			if isOld && !change.changesExpiry {
 				continue
 			}
-			if err := s.checkNewEntry(target, entry); err != nil {
-				return nil, err
+			if !isOld || isBackfilling {
+				if err := s.checkNewEntry(target, entry, change.primaryKey); err != nil {
+					return nil, err
+				}
 			}
 			pairs = append(pairs, entry.ToPair(change.primaryKey))
 		}
@@ -92,12 +96,12 @@ func hasEntry(sorted []index.Entry, entry index.Entry) bool {
 	return isFound
 }
 
-func (s *Session) checkNewEntry(target *schema.Index, entry index.Entry) error {
+func (s *Session) checkNewEntry(target *schema.Index, entry index.Entry, primaryKey []byte) error {
 	if err := target.CheckKeySize(entry.Key); err != nil || !entry.IsExclusive {
 		return err
 	}
 	owner, err := s.readOwner(entry, true)
-	if err == nil && owner != nil {
+	if err == nil && owner != nil && !bytes.Equal(owner, primaryKey) {
 		return newDuplicateError(target, owner)
 	}
 	return err

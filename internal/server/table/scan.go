@@ -188,7 +188,7 @@ func (it *Iterator) findNextWrite(spanIndex int) (next kv.Pair) {
 	remainder, _ := it.getRemainder(spanIndex, it.last)
 	take := func(write kv.Pair) bool {
 		if remainder.Contains(write.Key) {
-			next = write
+			next = kv.Pair{Key: write.Key, Value: it.session.call.Snapshot.GetClock().ReadValue(write.Key, write.Value)}
 		}
 		return it.descending && bytes.Equal(write.Key, remainder.End)
 	}

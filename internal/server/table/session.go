@@ -163,7 +163,7 @@ func (s *Session) readValue(key []byte, isBeforeWrite bool) (stored []byte, err 
 	}
 	if s.writes != nil {
 		if write, isWritten := s.writes.Get(kv.Pair{Key: key}); isWritten {
-			return write.Value, s.chargeRead(len(write.Value))
+			return s.call.Snapshot.GetClock().ReadValue(key, write.Value), s.chargeRead(len(write.Value))
 		}
 	}
 	if isBeforeWrite {

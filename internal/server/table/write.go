@@ -163,11 +163,14 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 		}
 		pairs[0].Value = bytes.Clone(s.key)
 	}
-	change := rowChange{rowKey[len(table.Primary.Prefix):], oldFields, fields}
+	change := rowChange{rowKey[len(table.Primary.Prefix):], oldFields, fields, false}
+	expiry := table.ComputeExpiry(fields)
+	change.changesExpiry = table.HasStaleExpiries || expiry != table.ComputeExpiry(oldFields)
 	pairs, err := s.appendIndexWrites(pairs, table.Indexes, &change, false)
 	if err == nil && table.Change != nil {
 		pairs, err = s.appendChangeWrites(pairs, table, &change)
 	}
+	addExpiry(pairs, expiry)
 	if err == nil && table.Change != nil && table.Change.Successor != nil {
 		pairs, err = s.appendQueueWrites(pairs, table, oldFields, fields)
 	}
@@ -175,6 +178,15 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 		return err
 	}
 	return s.write(pairs...)
+}
+
+// addExpiry makes the rows and index entries among pairs expire at expiry, unless that is 0.
+func addExpiry(pairs []kv.Pair, expiry kv.Timestamp) {
+	for index := 0; expiry != 0 && index < len(pairs); index++ {
+		if pair := &pairs[index]; pair.Key[0] == kv.TablePrefix {
+			pair.Value = kv.AddExpiry(pair.Value, expiry)
+		}
+	}
 }
 
 func newRowSizeError(table *schema.Table, fields []value.Value, rowBytes int) error {

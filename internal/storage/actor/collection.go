@@ -76,7 +76,6 @@ func (l *leader) collectVersions() {
 	c.sweepTime = l.now
 	collect := &format.Collect{SweepProgress: &format.SweepProgress{TimeMillis: uint64(max(0, t.Host.WallClock().UnixMilli()))}}
 	floor, isProtected := l.getVersionFloor()
-	expiryFloor := l.getExpiryFloor(floor)
 	// A floor never falls, and a floor of requests in the future would refuse every request. So it follows the slowest clock: the
 	// oracle's, the clients', and the local clock at both ends of the period.
 	nowMillis := min(collect.SweepProgress.TimeMillis, t.Clock.GetTimestamp()/1000, max(l.state.Applied.MaxRequestMillis, t.maxRequestMillis.Load()))
@@ -90,13 +89,13 @@ func (l *leader) collectVersions() {
 			requestFloor = max(requestFloor, bucket.MaxRequestMillis+1)
 		}
 		needsNewPeriod = needsNewPeriod || hasOnlyExpiredRequests(bucket, t.computeRequestLimit(nowMillis))
-		if isExpired || isSweepDue(bucket, floor, t.Tuning.VersionRetention) || isRemovalDue(bucket, expiryFloor, t.Tuning.VersionRetention) {
+		if isExpired || isSweepDue(bucket, floor, t.Tuning.VersionRetention) || isRemovalDue(bucket, floor, t.Tuning.VersionRetention) {
 			collect.SweepSpans = append(collect.SweepSpans, format.NewSpan(span))
 		}
 	}
 	if len(collect.SweepSpans) > 0 {
 		// The floor of transactions makes a replica that ignores PassesPrepares refuse the same prepares.
-		collect.Floors, collect.Sweep, collect.PassesPrepares = &format.Floors{Version: floor, Transaction: floor, Expiry: expiryFloor, RequestMillis: requestFloor}, true, true
+		collect.Floors, collect.Sweep, collect.PassesPrepares = &format.Floors{Version: floor, Transaction: floor, RequestMillis: requestFloor}, true, true
 		collect.RepeatsSweep = isProtected
 		l.proposeSweep(collect, limitMillis)
 	} else if needsNewPeriod {
@@ -153,20 +152,9 @@ func (l *leader) getVersionFloor() (floor kv.Timestamp, isProtected bool) {
 	t := l.table
 	floor = t.computeFloor(t.Tuning.VersionRetention)
 	for _, protection := range t.GetClusterInfo().SnapshotProtections {
-		if !protection.KeepsOnlyExpired && protection.Expiry >= t.Clock.GetTimestamp() && protection.Timestamp < floor {
+		if protection.Expiry >= t.Clock.GetTimestamp() && protection.Timestamp < floor {
 			floor, isProtected = protection.Timestamp, true
 		}
 	}
 	return floor, isProtected
-}
-
-// getExpiryFloor returns the timestamp up to which expired values may be removed. A restore holds it below versionFloor.
-func (l *leader) getExpiryFloor(versionFloor kv.Timestamp) kv.Timestamp {
-	floor := versionFloor
-	for _, protection := range l.table.GetClusterInfo().SnapshotProtections {
-		if protection.Expiry >= l.table.Clock.GetTimestamp() {
-			floor = min(floor, protection.Timestamp)
-		}
-	}
-	return floor
 }

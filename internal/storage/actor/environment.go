@@ -107,7 +107,10 @@ type Tuning struct {
 	// OracleRelayCount is the number of relays while the node leads the system region. The default depends on the size of
 	// the cluster, and a negative number means none.
 	OracleRelayCount int
-	Placement        placement.Options
+	// FollowsClockSteps needs no confirmation of a step of the time of day, even if rows expire. A wrong clock then removes rows for
+	// good, so only `readset dev` sets it, whose machine is often suspended. See journal/oracle-clock.md.
+	FollowsClockSteps bool
+	Placement         placement.Options
 }
 
 // WithDefaults replaces the zero values.

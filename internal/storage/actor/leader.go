@@ -86,7 +86,7 @@ func (a *actor) StartLeading() {
 	if t.Metrics.ElectionCount.Inc(); a.regionID == wire.SystemRegionID {
 		l.system = &system.Leader{
 			Host: t.Host, Oracle: t.OracleServer, State: r.State, Term: r.Term, Address: t.Address, Announce: t.OnSystemChange,
-			RelayCount: t.Tuning.OracleRelayCount, MaxIntentBytes: t.Tuning.MaxHistoryBytes / 8,
+			RelayCount: t.Tuning.OracleRelayCount, FollowsClockSteps: t.Tuning.FollowsClockSteps, MaxIntentBytes: t.Tuning.MaxHistoryBytes / 8,
 			Propose: func(change *format.SystemChange, onApplied func(*wire.Failure)) {
 				l.Propose(&format.Command{Body: &format.Command_System{System: change}}, true, onApplied)
 			},

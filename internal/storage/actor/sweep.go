@@ -65,7 +65,7 @@ type garbage struct {
 }
 
 func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, retainedKeys map[string]bool) (found garbage, err error) {
-	if found.Garbage, err = mvcc.FindGarbage(reader, span, floors.GetVersion(), floors.GetExpiry(), sweepStepCount, retainedKeys); err != nil {
+	if found.Garbage, err = mvcc.FindGarbage(reader, span, floors.GetVersion(), sweepStepCount, retainedKeys); err != nil {
 		return found, err
 	}
 	if found.ResumeKey != nil {

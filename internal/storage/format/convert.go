@@ -89,11 +89,11 @@ func (s *StoreRecord) toWire() *wire.StoreRecord {
 }
 
 func newSnapshotProtection(h *wire.SnapshotProtection) *SnapshotProtection {
-	return &SnapshotProtection{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry(), KeepsOnlyExpired: h.GetKeepsOnlyExpired()}
+	return &SnapshotProtection{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry()}
 }
 
 func (h *SnapshotProtection) toWire() *wire.SnapshotProtection {
-	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry, KeepsOnlyExpired: h.KeepsOnlyExpired}
+	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
 }
 
 // NewClusterInfo converts a description of the cluster to its stored form.
@@ -133,6 +133,8 @@ func NewSystemChange(request *wire.SystemRequest) *SystemChange {
 		stored.Change = &SystemChange_ProtectSnapshot{newSnapshotProtection(change.ProtectSnapshot)}
 	case *wire.SystemRequest_SkipToTimestamp:
 		stored.Change = &SystemChange_SkipToTimestamp{change.SkipToTimestamp}
+	case *wire.SystemRequest_GuardClock:
+		stored.Change = &SystemChange_GuardClock{change.GuardClock}
 	case *wire.SystemRequest_MarkFormed:
 		stored.Change = &SystemChange_MarkFormed{change.MarkFormed}
 	case *wire.SystemRequest_RequireVersion:

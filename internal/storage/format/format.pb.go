@@ -1336,7 +1336,6 @@ type Floors struct {
 	UnrecordedRequestMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_request_millis,json=unrecordedRequestMillis,proto3" json:"unrecorded_request_millis,omitempty"` // see wire.ExpireRequests
 	PinnedUntilMillis       uint64                 `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3" json:"pinned_until_millis,omitempty"`                   // the time of day until which balancing leaves the region alone
 	PinnedVoters            *PinnedVoters          `protobuf:"bytes,7,opt,name=pinned_voters,json=pinnedVoters,proto3" json:"pinned_voters,omitempty"`
-	Expiry                  uint64                 `protobuf:"varint,30,opt,name=expiry,proto3" json:"expiry,omitempty"` // sweeps remove the values that have expired at it; at most version
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1411,13 +1410,6 @@ func (x *Floors) GetPinnedVoters() *PinnedVoters {
 		return x.PinnedVoters
 	}
 	return nil
-}
-
-func (x *Floors) GetExpiry() uint64 {
-	if x != nil {
-		return x.Expiry
-	}
-	return 0
 }
 
 // PinnedVoters is the target of the last manual move.
@@ -2965,6 +2957,7 @@ type SystemChange struct {
 	//	*SystemChange_MarkFormed
 	//	*SystemChange_RequireVersion
 	//	*SystemChange_ActivateVersion
+	//	*SystemChange_GuardClock
 	Change                 isSystemChange_Change `protobuf_oneof:"change"`
 	MaxLegacyRequestMillis *uint64               `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -3098,6 +3091,15 @@ func (x *SystemChange) GetActivateVersion() uint32 {
 	return 0
 }
 
+func (x *SystemChange) GetGuardClock() bool {
+	if x != nil {
+		if x, ok := x.Change.(*SystemChange_GuardClock); ok {
+			return x.GuardClock
+		}
+	}
+	return false
+}
+
 func (x *SystemChange) GetMaxLegacyRequestMillis() uint64 {
 	if x != nil && x.MaxLegacyRequestMillis != nil {
 		return *x.MaxLegacyRequestMillis
@@ -3149,6 +3151,10 @@ type SystemChange_ActivateVersion struct {
 	ActivateVersion uint32 `protobuf:"varint,11,opt,name=activate_version,json=activateVersion,proto3,oneof"`
 }
 
+type SystemChange_GuardClock struct {
+	GuardClock bool `protobuf:"varint,30,opt,name=guard_clock,json=guardClock,proto3,oneof"`
+}
+
 func (*SystemChange_Join) isSystemChange_Change() {}
 
 func (*SystemChange_SetStoreState) isSystemChange_Change() {}
@@ -3168,6 +3174,8 @@ func (*SystemChange_MarkFormed) isSystemChange_Change() {}
 func (*SystemChange_RequireVersion) isSystemChange_Change() {}
 
 func (*SystemChange_ActivateVersion) isSystemChange_Change() {}
+
+func (*SystemChange_GuardClock) isSystemChange_Change() {}
 
 type ActivateCatalog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -3299,13 +3307,12 @@ func (x *StoreRecord) GetStateBeforeReplacement() int32 {
 }
 
 type SnapshotProtection struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Expiry           uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	KeepsOnlyExpired bool                   `protobuf:"varint,4,opt,name=keeps_only_expired,json=keepsOnlyExpired,proto3" json:"keeps_only_expired,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Expiry        uint64                 `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotProtection) Reset() {
@@ -3359,13 +3366,6 @@ func (x *SnapshotProtection) GetExpiry() uint64 {
 	return 0
 }
 
-func (x *SnapshotProtection) GetKeepsOnlyExpired() bool {
-	if x != nil {
-		return x.KeepsOnlyExpired
-	}
-	return false
-}
-
 // SystemState is the state of the system region.
 type SystemState struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -3381,6 +3381,7 @@ type SystemState struct {
 	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,10,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	ActiveVersion       uint32                 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"` // see wire.ClusterInfo
 	RequiredVersion     uint32                 `protobuf:"varint,12,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	IsClockGuarded      bool                   `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -3497,6 +3498,13 @@ func (x *SystemState) GetRequiredVersion() uint32 {
 		return x.RequiredVersion
 	}
 	return 0
+}
+
+func (x *SystemState) GetIsClockGuarded() bool {
+	if x != nil {
+		return x.IsClockGuarded
+	}
+	return false
 }
 
 // ClusterInfo is the newest wire.ClusterInfo that the store has seen.
@@ -4060,15 +4068,14 @@ const file_format_proto_rawDesc = "" +
 	"\vtime_millis\x18\x01 \x01(\x04R\n" +
 	"timeMillis\x12&\n" +
 	"\x0faged_byte_count\x18\x02 \x01(\x04R\ragedByteCount\x12(\n" +
-	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xb8\x02\n" +
+	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xa0\x02\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\x12:\n" +
 	"\x19unrecorded_request_millis\x18\x04 \x01(\x04R\x17unrecordedRequestMillis\x12.\n" +
 	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\x12A\n" +
-	"\rpinned_voters\x18\a \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVoters\x12\x16\n" +
-	"\x06expiry\x18\x1e \x01(\x04R\x06expiryJ\x04\b\x06\x10\a\"N\n" +
+	"\rpinned_voters\x18\a \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVotersJ\x04\b\x06\x10\a\"N\n" +
 	"\fPinnedVoters\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12!\n" +
 	"\funtil_millis\x18\x02 \x01(\x04R\vuntilMillis\"\xe5\x03\n" +
@@ -4196,7 +4203,7 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x121\n" +
-	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\x91\x05\n" +
+	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xb4\x05\n" +
 	"\fSystemChange\x121\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\x04join\x12E\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -4209,7 +4216,9 @@ const file_format_proto_rawDesc = "" +
 	"markFormed\x12)\n" +
 	"\x0frequire_version\x18\n" +
 	" \x01(\rH\x00R\x0erequireVersion\x12+\n" +
-	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12>\n" +
+	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12!\n" +
+	"\vguard_clock\x18\x1e \x01(\bH\x00R\n" +
+	"guardClock\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"V\n" +
@@ -4222,12 +4231,11 @@ const file_format_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\x05R\x05state\x12=\n" +
 	"\x18state_before_replacement\x18\x05 \x01(\x05H\x00R\x16stateBeforeReplacement\x88\x01\x01B\x1b\n" +
-	"\x19_state_before_replacement\"\x88\x01\n" +
+	"\x19_state_before_replacement\"Z\n" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\x12,\n" +
-	"\x12keeps_only_expired\x18\x04 \x01(\bR\x10keepsOnlyExpired\"\xf8\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xa2\x04\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -4243,7 +4251,8 @@ const file_format_proto_rawDesc = "" +
 	"\x14snapshot_protections\x18\n" +
 	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
 	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\"\xde\x04\n" +
+	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\x12(\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\xde\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -4455,6 +4464,7 @@ func file_format_proto_init() {
 		(*SystemChange_MarkFormed)(nil),
 		(*SystemChange_RequireVersion)(nil),
 		(*SystemChange_ActivateVersion)(nil),
+		(*SystemChange_GuardClock)(nil),
 	}
 	file_format_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}

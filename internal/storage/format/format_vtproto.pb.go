@@ -473,7 +473,6 @@ func (m *Floors) CloneVT() *Floors {
 	r.UnrecordedRequestMillis = m.UnrecordedRequestMillis
 	r.PinnedUntilMillis = m.PinnedUntilMillis
 	r.PinnedVoters = m.PinnedVoters.CloneVT()
-	r.Expiry = m.Expiry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1182,6 +1181,15 @@ func (m *SystemChange_ActivateVersion) CloneVT() isSystemChange_Change {
 	return r
 }
 
+func (m *SystemChange_GuardClock) CloneVT() isSystemChange_Change {
+	if m == nil {
+		return (*SystemChange_GuardClock)(nil)
+	}
+	r := new(SystemChange_GuardClock)
+	r.GuardClock = m.GuardClock
+	return r
+}
+
 func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	if m == nil {
 		return (*ActivateCatalog)(nil)
@@ -1232,7 +1240,6 @@ func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
-	r.KeepsOnlyExpired = m.KeepsOnlyExpired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1259,6 +1266,7 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.NextRegionId = m.NextRegionId
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
+	r.IsClockGuarded = m.IsClockGuarded
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -2633,13 +2641,6 @@ func (m *Floors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Expiry != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.PinnedVoters != nil {
 		size, err := m.PinnedVoters.MarshalToSizedBufferVT(dAtA[:i])
@@ -4446,6 +4447,25 @@ func (m *SystemChange_ActivateVersion) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0x58
 	return len(dAtA) - i, nil
 }
+func (m *SystemChange_GuardClock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemChange_GuardClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.GuardClock {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *ActivateCatalog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4582,16 +4602,6 @@ func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepsOnlyExpired {
-		i--
-		if m.KeepsOnlyExpired {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Expiry != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expiry))
 		i--
@@ -4640,6 +4650,18 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClockGuarded {
+		i--
+		if m.IsClockGuarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RequiredVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
@@ -5644,9 +5666,6 @@ func (m *Floors) SizeVT() (n int) {
 		l = m.PinnedVoters.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Expiry != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Expiry))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6416,6 +6435,15 @@ func (m *SystemChange_ActivateVersion) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivateVersion))
 	return n
 }
+func (m *SystemChange_GuardClock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *ActivateCatalog) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6474,9 +6502,6 @@ func (m *SnapshotProtection) SizeVT() (n int) {
 	if m.Expiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expiry))
 	}
-	if m.KeepsOnlyExpired {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6528,6 +6553,9 @@ func (m *SystemState) SizeVT() (n int) {
 	}
 	if m.RequiredVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
+	if m.IsClockGuarded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9705,25 +9733,6 @@ func (m *Floors) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Expiry", wireType)
-			}
-			m.Expiry = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Expiry |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13823,6 +13832,27 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Change = &SystemChange_ActivateVersion{ActivateVersion: v}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &SystemChange_GuardClock{GuardClock: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14175,26 +14205,6 @@ func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOnlyExpired", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsOnlyExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14496,6 +14506,26 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClockGuarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

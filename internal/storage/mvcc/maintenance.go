@@ -24,8 +24,8 @@ type Garbage struct {
 
 // FindGarbage returns up to maxCount garbage versions from the start of span. It examines a bounded
 // number of keys, so it may return a ResumeKey and no versions. It skips retainedKeys. A value that has expired
-// at expiryBound, which must not exceed bound, counts as a tombstone.
-func FindGarbage(reader engine.Reader, span kv.Span, bound, expiryBound kv.Timestamp, maxCount int, retainedKeys map[string]bool) (Garbage, error) {
+// at bound counts as a tombstone.
+func FindGarbage(reader engine.Reader, span kv.Span, bound kv.Timestamp, maxCount int, retainedKeys map[string]bool) (Garbage, error) {
 	var garbage Garbage
 	err := runWithCursor(reader, func(c *cursor) {
 		c.seekFirst(span)
@@ -34,7 +34,7 @@ func FindGarbage(reader engine.Reader, span kv.Span, bound, expiryBound kv.Times
 				c.skipKey()
 				continue
 			}
-			if keyCount == maxGarbageScanKeyCount || !garbage.addKey(c, bound, expiryBound, maxCount) {
+			if keyCount == maxGarbageScanKeyCount || !garbage.addKey(c, bound, maxCount) {
 				garbage.ResumeKey = c.copyKey()
 				return
 			}
@@ -47,7 +47,7 @@ func FindGarbage(reader engine.Reader, span kv.Span, bound, expiryBound kv.Times
 }
 
 // addKey adds the garbage of the cursor's current key, and reports whether all of it fit.
-func (g *Garbage) addKey(c *cursor, bound, expiryBound kv.Timestamp, maxCount int) bool {
+func (g *Garbage) addKey(c *cursor, bound kv.Timestamp, maxCount int) bool {
 	if !c.skipNewerVersions(bound) {
 		return true
 	}
@@ -61,7 +61,7 @@ func (g *Garbage) addKey(c *cursor, bound, expiryBound kv.Timestamp, maxCount in
 	}
 	var tombstoneKey []byte
 	var tombstoneBytes int64
-	if value := c.iterator.Value(); len(value) == 0 || c.isExpired(value, expiryBound) {
+	if value := c.iterator.Value(); len(value) == 0 || c.isExpired(value, bound) {
 		tombstoneKey, tombstoneBytes = bytes.Clone(c.iterator.Key()), c.getVersionBytes()
 	}
 	for c.stepForward(); c.isOnKey; c.stepForward() {

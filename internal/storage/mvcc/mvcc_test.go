@@ -172,7 +172,7 @@ func TestGarbageCollectionPreservesReadsAfterEveryDelete(t *testing.T) {
 		bound, maxCount := timestampGenerator.Draw(t, "bound"), rapid.IntRange(1, 9).Draw(t, "maxCount")
 		readRange, remainingBytes := kv.ReadRange{Span: allKeys}, expected.measure(allKeys)
 		for start := []byte{}; start != nil; {
-			garbage, err := FindGarbage(e, kv.Span{Start: start, End: allKeys.End}, bound, bound, maxCount, nil)
+			garbage, err := FindGarbage(e, kv.Span{Start: start, End: allKeys.End}, bound, maxCount, nil)
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(garbage.EngineKeys), maxCount)
 			for _, engineKey := range garbage.EngineKeys {
@@ -239,7 +239,7 @@ func TestScansOverTombstonesAreBounded(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, kv.ReadResult{ResumeKey: []byte(expectedKey)}, result)
 	}
-	garbage, err := FindGarbage(e, allKeys, 0, 0, math.MaxInt, nil)
+	garbage, err := FindGarbage(e, allKeys, 0, math.MaxInt, nil)
 	require.NoError(t, err)
 	require.Equal(t, Garbage{ResumeKey: []byte("010000")}, garbage)
 }

@@ -57,12 +57,16 @@ type Settings struct {
 	MaxIntentBytes int
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
 	Clock kv.Timestamp
+	// IsClockGuarded keeps timestamps from following a step of Clock; see guardedClock.
+	IsClockGuarded bool
 }
 
 // issuer is the state of the oracle during one term of leadership.
 type issuer struct {
 	Settings
 	settingsTime time.Duration
+	guarded      guardedClock
+	clockError   time.Duration
 	sequence     *Sequence
 	issueTime    time.Duration
 	newest       *wire.FencedStamp // nil until the first timestamp; replaced, never modified
@@ -96,12 +100,13 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 	}
 	i := s.issuer
 	i.Settings, i.settingsTime = settings, now
+	i.updateClock(now)
 	i.sequence.SkipTo(settings.SkippedTo)
 	i.grants.rotate(now)
 	if now-i.issueTime >= idleInterval-tickJitter && settings.Clock != 0 {
 		i.issue(1, now)
 	}
-	if next, isNeeded := i.sequence.GetNextCeiling(settings.Clock, settings.Ceiling); isNeeded && settings.Clock != 0 {
+	if next, isNeeded := i.sequence.GetNextCeiling(i.Clock, settings.Ceiling); isNeeded && settings.Clock != 0 {
 		return next
 	}
 	return 0

@@ -116,6 +116,7 @@ func (s *State) appendBuckets(buckets []*format.Bucket, maxJoinedBytes uint64) {
 		left.UnmeasuredByteCount += right.UnmeasuredByteCount
 		left.RecentByteCount += right.RecentByteCount
 		left.AgedByteCount += right.AgedByteCount
+		widenExpiries(left, right.MinExpiry, right.MaxExpiry)
 		left.DividedByteCount, left.SweptFloor = max(left.DividedByteCount, right.DividedByteCount), min(left.SweptFloor, right.SweptFloor)
 		left.MaxRequestMillis, buckets = max(left.MaxRequestMillis, right.MaxRequestMillis), buckets[1:]
 	}

@@ -11,8 +11,14 @@ import (
 // counts from its commit timestamp at the earliest.
 func (s *State) recordExpiry(write kv.Pair, timestamp kv.Timestamp) {
 	if _, expiry := kv.SplitExpiry(write.Key, write.Value); expiry != 0 {
-		bucket, expiry := s.Buckets[s.findBucketIndex(write.Key)], max(expiry, timestamp)
-		bucket.MinExpiry, bucket.MaxExpiry = min(cmp.Or(bucket.MinExpiry, expiry), expiry), max(bucket.MaxExpiry, expiry)
+		widenExpiries(s.Buckets[s.findBucketIndex(write.Key)], max(expiry, timestamp), max(expiry, timestamp))
+	}
+}
+
+// widenExpiries adds a range of expiries, which may be 0 and 0, to that of bucket.
+func widenExpiries(bucket *format.Bucket, minExpiry, maxExpiry kv.Timestamp) {
+	if maxExpiry != 0 {
+		bucket.MinExpiry, bucket.MaxExpiry = min(cmp.Or(bucket.MinExpiry, minExpiry), minExpiry), max(bucket.MaxExpiry, maxExpiry)
 	}
 }
 

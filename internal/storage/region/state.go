@@ -226,7 +226,6 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 	s.hasUnsavedRegionState, s.Floors = true, &format.Floors{
 		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
 		Version:       max(s.Floors.GetVersion(), versionFloor),
-		Expiry:        max(s.Floors.GetExpiry(), min(versionFloor, collect.Floors.GetExpiry())),
 		RequestMillis: max(s.Floors.GetRequestMillis(), collect.Floors.GetRequestMillis()),
 
 		UnrecordedRequestMillis: max(s.Floors.GetUnrecordedRequestMillis(), collect.Floors.GetUnrecordedRequestMillis()),

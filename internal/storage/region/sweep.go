@@ -19,7 +19,7 @@ func (s *State) startSweep(collect *format.Collect) {
 		if bucket.MaxRequestMillis < s.Floors.RequestMillis {
 			bucket.MaxRequestMillis = 0
 		}
-		advanceExpiries(bucket, s.Floors.Expiry)
+		advanceExpiries(bucket, s.Floors.Version)
 		if !collect.RepeatsSweep {
 			bucket.AgedByteCount = 0
 		}

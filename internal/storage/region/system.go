@@ -50,7 +50,9 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
 		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion,
 	}
-	return info.ToWire()
+	converted := info.ToWire()
+	converted.IsClockGuarded = system.IsClockGuarded
+	return converted
 }
 
 // GetClusterInfoVersion returns a number that rises with every change that NewClusterInfo shows.
@@ -77,6 +79,8 @@ func changeClusterInfo(system *format.SystemState, request *format.SystemChange)
 		return slices.IndexFunc(system.Stores, func(store *format.StoreRecord) bool { return store.Id == id })
 	}
 	switch change := request.Change.(type) {
+	case *format.SystemChange_GuardClock:
+		system.IsClockGuarded = true
 	case *format.SystemChange_MarkFormed:
 		system.IsFormed = true
 	case *format.SystemChange_RequireVersion:

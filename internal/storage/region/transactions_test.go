@@ -62,7 +62,7 @@ func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
 
 	collect := &format.Collect{Floors: &format.Floors{Version: floor}, PassesPrepares: true}
 	state.ApplyCollect(collect)
-	garbage, err := mvcc.FindGarbage(state.disk.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 0, 100, state.GetRetainedKeys())
+	garbage, err := mvcc.FindGarbage(state.disk.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100, state.GetRetainedKeys())
 	require.NoError(t, err)
 	for _, engineKey := range garbage.EngineKeys {
 		state.disk.Delete(engineKey)

@@ -27,14 +27,15 @@ const minRelayedStoreCount = 100
 // Leader is the leader of the system region during one term. It runs the oracle, and describes the cluster. It is not
 // safe for concurrent use.
 type Leader struct {
-	Host           host.Host
-	Oracle         *oracle.Server
-	State          *region.State
-	Term           uint64
-	Address        string
-	Propose        func(change *format.SystemChange, onApplied func(*wire.Failure))
-	MaxIntentBytes int // see oracle.Settings
-	RelayCount     int // see actor.Tuning.OracleRelayCount
+	Host              host.Host
+	Oracle            *oracle.Server
+	State             *region.State
+	Term              uint64
+	Address           string
+	Propose           func(change *format.SystemChange, onApplied func(*wire.Failure))
+	MaxIntentBytes    int  // see oracle.Settings
+	RelayCount        int  // see actor.Tuning.OracleRelayCount
+	FollowsClockSteps bool // see actor.Tuning
 	// Announce gets each new description of the cluster.
 	Announce func(*wire.ClusterInfo)
 
@@ -49,7 +50,7 @@ func (l *Leader) Update(voters []*peer.Peer) {
 	if system.IsFormed {
 		settings := oracle.Settings{
 			Ceiling: system.Ceiling, SkippedTo: system.SkippedTo, CatalogVersion: system.CatalogVersion, Clock: l.getQuorumClock(voters),
-			MaxIntentBytes: l.MaxIntentBytes,
+			MaxIntentBytes: l.MaxIntentBytes, IsClockGuarded: system.IsClockGuarded && !l.FollowsClockSteps,
 		}
 		for _, replica := range l.State.Region.Replicas {
 			if !replica.IsLearner {

@@ -20,6 +20,7 @@ func newVersionApp(version string) *readset.App {
 	app.Version = version
 	readset.Query(app, "app:version", func(*readset.QueryContext, struct{}) (string, error) { return version, nil })
 	declareIndexedLoads(app)
+	declareOffers(app)
 	return app
 }
 

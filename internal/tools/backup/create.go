@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/wire"
+
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -49,9 +51,11 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion}
 	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
 	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
-	if manifest.RegionStarts, err = c.listRegionStarts(); err != nil {
+	status, err := client.GetStatus(c.getTimeout())
+	if err != nil {
 		return nil, err
 	}
+	manifest.RegionStarts, manifest.HasLifetimes = listRegionStarts(status), status.Info.GetIsClockGuarded()
 	boundaries := append(slices.Clone(manifest.RegionStarts), kv.MaxKey)
 	chunks := make([][]Chunk, len(manifest.RegionStarts))
 	requests := make([]kvclient.RequestRecords, len(chunks))
@@ -67,6 +71,9 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 		return nil, err
 	}
 	manifest.Chunks = slices.Concat(chunks...)
+	if manifest.HasLifetimes {
+		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.Expiry)
+	}
 	if err := c.writeRequests(ctx, manifest, requests); err != nil {
 		return nil, err
 	}
@@ -96,18 +103,14 @@ func (c *creation) checkLocationIsFree(ctx context.Context) error {
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only
 // divide the work: the backup is complete even if the status is stale or misses regions.
-func (c *creation) listRegionStarts() ([][]byte, error) {
-	status, err := c.client.GetStatus(c.getTimeout())
-	if err != nil {
-		return nil, err
-	}
+func listRegionStarts(status *wire.Status) [][]byte {
 	starts := [][]byte{kv.KeySpace.Start}
 	for _, report := range status.Regions {
 		if start := report.Region.Start; slices.Compare(start, starts[len(starts)-1]) > 0 {
 			starts = append(starts, start)
 		}
 	}
-	return starts, nil
+	return starts
 }
 
 func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, addBytes func(int64)) ([]Chunk, error) {
@@ -141,7 +144,7 @@ func (c *creation) writeRequests(ctx context.Context, manifest *Manifest, spans 
 	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
 	for _, request := range keepFirstRecords(requests) {
 		if len(request.Home) > 0 {
-			manifest.MinClusterVersion = clusterversion.RequestHomes
+			manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.RequestHomes)
 		}
 		if err := writer.addPair(ctx, encodeRequest(request)); err != nil {
 			return err

@@ -40,6 +40,8 @@ type Manifest struct {
 	RequestChunks      []Chunk `json:"requestChunks"`
 	// UnrecordedRequestMillis is that of kvclient.RequestFloors.
 	UnrecordedRequestMillis uint64 `json:"unrecordedRequestMillis,omitempty"`
+	// HasLifetimes means that the cluster has had a table whose rows expire.
+	HasLifetimes bool `json:"hasLifetimes,omitempty"`
 	// MinClusterVersion is the cluster version that the contents need, or 0.
 	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
 }

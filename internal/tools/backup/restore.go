@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/keyspace"
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -137,6 +141,11 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
+	release, err := r.client.ProtectSnapshot(manifest.Timestamp, r.getTimeout())
+	if err != nil {
+		return err
+	}
+	defer release()
 	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
 	// has none at all, and a request may have been dated up to maxRequestLead ahead.
 	floors := kvclient.RequestFloors{ExpiredMillis: manifest.RequestFloorMillis, UnrecordedMillis: manifest.UnrecordedRequestMillis}
@@ -157,6 +166,24 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 		if err := r.writeRequests(ctx, location, chunk); err != nil {
 			return err
 		}
+	}
+	return r.finish(ctx, manifest)
+}
+
+// finish records the restore, keeps the restored rows that have expired since the backup, and lets servers use the cluster.
+func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
+	end, err := r.client.GetFreshStamp(r.getTimeout())
+	if err != nil {
+		return err
+	}
+	if manifest.HasLifetimes {
+		pause := &wire.SnapshotProtection{Id: rand.Uint64(), Timestamp: manifest.Timestamp, Expiry: end.Timestamp + kv.Timestamp(cmp.Or(r.RemovalPause, DefaultRemovalPause).Microseconds())}
+		if err := errors.Join(r.client.GuardClock(r.getTimeout()), r.client.SetSnapshotProtection(pause, r.getTimeout())); err != nil {
+			return err
+		}
+	}
+	if err := r.writePairs(ctx, []kv.Pair{keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}.ToPair()}); err != nil {
+		return err
 	}
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
 }

@@ -17,7 +17,9 @@ const (
 	DefaultConcurrency = 4
 	// DefaultTimeout outlasts the restart of a majority.
 	DefaultTimeout = 2 * time.Minute
-	retryDelay     = 50 * time.Millisecond
+	// DefaultRemovalPause is the default of Options.RemovalPause.
+	DefaultRemovalPause = time.Hour
+	retryDelay          = 50 * time.Millisecond
 )
 
 // Options configures Create, Verify and Restore.
@@ -27,6 +29,8 @@ type Options struct {
 	Timeout time.Duration
 	// AllowsRepeatedRequests lets Restore accept a backup after which a retried mutation could run twice.
 	AllowsRepeatedRequests bool
+	// RemovalPause is how long after Restore storage keeps the rows that have expired since the backup, and all old versions.
+	RemovalPause time.Duration
 	// OnProgress is called, one call at a time, whenever a part of a phase is done. It may be nil.
 	OnProgress func(Progress)
 }

@@ -30,7 +30,11 @@ func newRestoreCommand() *cobra.Command {
 	command.Annotations = map[string]string{newClusterAnnotation: ""}
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
 	allowsRepeatedRequests := command.Flags().Bool("allow-repeated-requests", false, "restore a backup of format version 1 that is under 24 hours old, although a retried mutation could then run twice")
+	removalPause := command.Flags().Duration("removal-pause", backup.DefaultRemovalPause, "how long export --at can still read the restored rows that have expired since the backup")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
+		if *removalPause <= 0 {
+			return fmt.Errorf("--removal-pause must be positive, got %v", *removalPause)
+		}
 		if *isVerifyOnly {
 			manifest, err := backup.Verify(command.Context(), location, options)
 			if err == nil {
@@ -38,10 +42,13 @@ func newRestoreCommand() *cobra.Command {
 			}
 			return err
 		}
-		options.AllowsRepeatedRequests = *allowsRepeatedRequests
+		options.AllowsRepeatedRequests, options.RemovalPause = *allowsRepeatedRequests, *removalPause
 		manifest, err := backup.Restore(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Restored %s.", describeBackup(manifest))
+		}
+		if err == nil && manifest.HasLifetimes {
+			session.printLine("Rows that have expired since then are hidden. For the next %v, `readset export --at %d` includes them.", *removalPause, manifest.Timestamp)
 		}
 		return err
 	})

@@ -11,7 +11,7 @@ import (
 )
 
 func newClusterCommand(options Options) *cobra.Command {
-	return newGroupCommand("cluster", "Create or move a cluster, or run one on this machine", newAdoptCommand(), newClusterInitCommand(), newClusterUpCommand(options))
+	return newGroupCommand("cluster", "Create or move a cluster, or run one on this machine", newAdoptCommand(), newConfirmClockCommand(), newClusterInitCommand(), newClusterUpCommand(options))
 }
 
 func newClusterInitCommand() *cobra.Command {

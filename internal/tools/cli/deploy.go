@@ -3,11 +3,15 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
+
+	"github.com/readset/readset/internal/protocol"
 
 	"github.com/spf13/cobra"
 
@@ -68,7 +72,7 @@ func registerAllowUnreadableRows(command *cobra.Command, isAllowed *bool) {
 
 func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
 	command.Flags().BoolVar(isAllowed, "allow-breaking", false,
-		"allow the app to remove functions, recurring jobs, tables, fields and indexes, and to refuse calls that the current version accepts")
+		"allow the app to remove functions, recurring jobs, tables, fields and indexes, to add or shorten a lifetime, and to refuse calls that the current version accepts")
 }
 
 func fetchTimestamp(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
@@ -93,7 +97,11 @@ func deployApp(ctx context.Context, appDirectory string, target *serverTarget, o
 	if options.IsDryRun {
 		path = server.DeployDryRunPath
 	}
-	return sendDeploy(ctx, target, fmt.Sprintf("%s?allowBreaking=%t", path, options.AllowsBreakingChanges), bundle, output)
+	err = sendDeploy(ctx, target, fmt.Sprintf("%s?allowBreaking=%t", path, options.AllowsBreakingChanges), bundle, output)
+	if failure, isFailure := errors.AsType[*protocol.Error](err); isFailure && strings.Contains(failure.Message, "parse schema: ") && strings.Contains(failure.Message, "unknown object member name") {
+		return fmt.Errorf("%w\nnothing was deployed: %s", err, earlierReleaseAdvice)
+	}
+	return err
 }
 
 // deployGoVersion is deployApp for the Go app of the waiting servers.

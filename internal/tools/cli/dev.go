@@ -56,7 +56,9 @@ func (d *devCommand) run(command *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	storage, err := localcluster.StartInProcess(command.Context(), localcluster.InProcessOptions{DataDirectory: d.dataDirectory, Logger: config.Logger})
+	storageOptions := localcluster.InProcessOptions{DataDirectory: d.dataDirectory, Logger: config.Logger}
+	storageOptions.Tuning.FollowsClockSteps = true
+	storage, err := localcluster.StartInProcess(command.Context(), storageOptions)
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&tableNames, "table", nil, "tables to export (default: all)")
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "file for one table, or directory for several (default: standard output)")
 	command.Flags().StringVar(&formatName, "format", "", "jsonl or csv (default: by the extension of --output, or else jsonl)")
+	command.Flags().StringVar(&exporter.Time, "at", "", "a past time whose versions storage still keeps: a timestamp, RFC 3339, or a duration such as -2m (default: now)")
 	command.Flags().BoolVar(&exporter.HasByteOrderMark, "bom", false, "start CSV with the byte order mark by which Excel recognizes UTF-8")
 	command.Flags().BoolVar(&files.allowsOverwrite, "force", false, "overwrite existing files")
 	command.Flags().BoolVar(&exporter.IsSalvage, "salvage", false, "omit the transactions whose outcome only an unavailable region knows, instead of failing")

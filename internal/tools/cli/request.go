@@ -25,6 +25,8 @@ const (
 	defaultRetryTimeout = 30 * time.Second
 	// largeBodyBytes is the size from which a body is sent only once the receiver has accepted its length.
 	largeBodyBytes = 256 << 10
+
+	earlierReleaseAdvice = "the server runs an earlier release, which lacks this feature; finish the upgrade of the cluster first"
 )
 
 // refusal is a response with an error status, from a server or from a proxy in front of it.
@@ -129,6 +131,8 @@ func decodeRefusal(request *http.Request, response *http.Response) *refusal {
 		code = errorcode.Unavailable
 	case isServerError: // the proxy may have lost the response
 		code = errorcode.OutcomeUnknown
+	case response.StatusCode == http.StatusNotFound && strings.HasPrefix(request.URL.Path, "/admin/"):
+		message += ": either --url does not lead to a server, or " + earlierReleaseAdvice
 	case response.Header.Get("Location") != "":
 		message += fmt.Sprintf(": it redirects to %s; correct --url", response.Header.Get("Location"))
 	}

@@ -28,6 +28,8 @@ type Exporter struct {
 	HasByteOrderMark bool
 	// IsSalvage omits the transactions whose outcome only an unavailable region knows. Otherwise they fail the export.
 	IsSalvage bool
+	// Time is a past time in a form of kv.ParseTime, or empty for now.
+	Time string
 	// OpenOutput returns the destination of a table.
 	OpenOutput func(tableName string) (io.Writer, error)
 	// Report is called every batchRowCount rows.
@@ -44,7 +46,11 @@ type ExportSummary struct {
 // Export writes the tables, or all tables if none is named. After an error the outputs are partial.
 func (e *Exporter) Export(ctx context.Context, tableNames []string) (summary ExportSummary, err error) {
 	parameters := url.Values{"table": tableNames, "salvage": {strconv.FormatBool(e.IsSalvage)}}
-	body, err := e.Send(ctx, http.MethodGet, bulk.ExportPath+"?"+parameters.Encode(), nil)
+	path := bulk.ExportPath
+	if e.Time != "" {
+		path, parameters["at"] = bulk.PastExportPath, []string{e.Time}
+	}
+	body, err := e.Send(ctx, http.MethodGet, path+"?"+parameters.Encode(), nil)
 	if err != nil {
 		return summary, err
 	}

@@ -24,5 +24,5 @@ export {
   type FunctionReference,
   type RegisteredFunction,
 } from "./reference.js";
-export { defineSchema, defineTable, type Schema, type TableDefinition } from "./schema.js";
+export { defineSchema, defineTable, type Lifetime, type Schema, type TableDefinition } from "./schema.js";
 export { v, type Infer, type InferFields, type JsonValue, type ObjectValidator, type Validator } from "./validators.js";

@@ -12,6 +12,7 @@ export interface TableDescription {
   fields: FieldDescription[];
   primaryKey?: readonly string[];
   indexes: IndexDescription[];
+  expireAfter?: { field: string; milliseconds: number };
 }
 
 export interface IndexDescription {
@@ -62,6 +63,31 @@ function checkOptions(caller: string, options: unknown): void {
 /** In an `IndexMap`, it follows the fields of a unique index. */
 export type UniqueMarker = "(unique)";
 
+/** The top-level fields that hold a number, or else nothing. */
+type NumberField<Row> = {
+  [Name in keyof Row & string]-?: NonNullable<Row[Name]> extends number ? Name : never;
+}[keyof Row & string];
+
+/** A duration, which is the sum of its parts. */
+export interface Lifetime {
+  days?: number;
+  hours?: number;
+  minutes?: number;
+  seconds?: number;
+}
+
+function convertLifetime(lifetime: Lifetime): number {
+  const { days, hours, minutes, seconds, ...unknownOptions } = { ...lifetime };
+  refuseOptions("expireAfter", unknownOptions);
+  const parts = [days, hours, minutes, seconds].filter((part) => part !== undefined);
+  if (parts.length === 0 || !parts.every((part) => Number.isFinite(part) && part >= 0)) {
+    refuse(
+      'expireAfter() needs a lifetime such as { days: 7 }, with "days", "hours", "minutes" or "seconds" of at least 0',
+    );
+  }
+  return Math.round(((((days ?? 0) * 24 + (hours ?? 0)) * 60 + (minutes ?? 0)) * 60 + (seconds ?? 0)) * 1000);
+}
+
 /** A table with the declared fields `Row`. `Key` is `undefined` until a primary key is chosen. */
 export class TableDefinition<
   Row = any,
@@ -102,7 +128,20 @@ export class TableDefinition<
     refuseOptions("index", unknownOptions);
     refuseExtraArguments("index", extra);
     if (typeof unique !== "boolean") refuse('the option "unique" must be true or false');
-    return addIndex(this, { name, fields, unique });
+    return addIndex(this, unique ? { name, fields, unique } : { name, fields }); // an earlier release refuses `unique`
+  }
+
+  /**
+   * Makes each row expire `lifetime` after the time in `field`, which is in milliseconds since the Unix epoch. From that
+   * instant on, the row counts as deleted. A row in which `field` is absent or null never expires.
+   */
+  expireAfter(field: NumberField<Row>, lifetime: Lifetime, ...extra: []): TableDefinition<Row, Key, Indexes> {
+    refuseExtraArguments("expireAfter", extra);
+    if (this.description.expireAfter !== undefined) refuse("a table can have only one expireAfter()");
+    return new TableDefinition({
+      ...this.description,
+      expireAfter: { field, milliseconds: convertLifetime(lifetime) },
+    });
   }
 
   /** Adds an index that keeps the number of rows, and the exact sum of each field in `sum`, for every prefix of `fields`. */

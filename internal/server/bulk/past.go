@@ -1,0 +1,69 @@
+package bulk
+
+import (
+	"errors"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// exportedState is the state of the tables at one timestamp.
+type exportedState struct {
+	timestamp kv.Timestamp
+	// stamp is where to read. It is above timestamp only if a restore wrote the state later than its timestamp.
+	stamp  kv.Stamp
+	schema *schema.Schema
+}
+
+// findState returns the state at timeText, in a form of kv.ParseTime, or the current state if that is empty.
+func (s *Service) findState(timeText string) (exportedState, error) {
+	fresh, current, err := s.getFreshSchema()
+	if err != nil || timeText == "" {
+		return exportedState{fresh.Timestamp, fresh, current}, err
+	}
+	timestamp, restored, err := s.parsePastTime(timeText, fresh)
+	if err != nil {
+		return exportedState{}, err
+	}
+	state := exportedState{timestamp: timestamp, stamp: kv.Stamp{Timestamp: max(timestamp, restored.EndTimestamp)}}
+	schemas, err := s.Catalog.ListSchemas(state.stamp.Timestamp, fresh)
+	if err != nil {
+		return exportedState{}, explainTooOld(err, timestamp)
+	}
+	oldest := schemas[len(schemas)-1]
+	if oldest.Timestamp == 0 {
+		return exportedState{}, function.NewError(errorcode.InvalidRequest, "the database knows of no schema at %s", kv.FormatTime(timestamp))
+	}
+	state.schema = oldest.Schema
+	return state, nil
+}
+
+// parsePastTime refuses a time after fresh, or before the backup from which the cluster was restored.
+func (s *Service) parsePastTime(text string, fresh kv.Stamp) (timestamp kv.Timestamp, restored keyspace.RestoreRecord, err error) {
+	if timestamp, err = kv.ParseTime(text, fresh.Timestamp); err != nil {
+		return 0, restored, function.NewError(errorcode.InvalidRequest, "%v", err)
+	}
+	results, err := s.Store.Read(fresh, []kv.ReadRange{{Span: kv.Span{Start: keyspace.LastRestore.NewKey()}}}, storageTimeout)
+	if err != nil {
+		return 0, restored, err
+	}
+	switch restored = keyspace.DecodeRestoreRecord(results[0]); {
+	case timestamp > fresh.Timestamp:
+		err = function.NewError(errorcode.InvalidRequest, "%s is in the future; the database's time is %s", kv.FormatTime(timestamp), kv.FormatTime(fresh.Timestamp))
+	case timestamp < restored.BackupTimestamp:
+		err = function.NewError(errorcode.InvalidRequest, "%s precedes %s, to which this cluster was restored", kv.FormatTime(timestamp), kv.FormatTime(restored.BackupTimestamp))
+	}
+	return timestamp, restored, err
+}
+
+// explainTooOld replaces kv.ErrSnapshotTooOld, and returns any other error as it is.
+func explainTooOld(err error, timestamp kv.Timestamp) error {
+	if !errors.Is(err, kv.ErrSnapshotTooOld) {
+		return err
+	}
+	return function.NewError(errorcode.InvalidRequest, "storage no longer keeps the versions of %s, which is older than its --version-retention; "+
+		"restore a backup into another cluster, and export from there", kv.FormatTime(timestamp))
+}

@@ -1,0 +1,84 @@
+package schema
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// maxLifetimeMillis is 100 years.
+const maxLifetimeMillis = 36525 * 24 * 3600 * 1000
+
+// Lifetime makes each row of a table expire Millis after the time in Field, which is in epoch milliseconds. A row without a number
+// in Field never expires, and neither does a row of a table whose Lifetime is nil.
+type Lifetime struct {
+	Field  string `json:"field"`
+	Millis int64  `json:"milliseconds"`
+}
+
+func (l *Lifetime) String() string {
+	const dayMillis = 24 * 3600 * 1000
+	if l.Millis >= dayMillis && l.Millis%dayMillis == 0 {
+		return fmt.Sprintf("%dd after %s", l.Millis/dayMillis, l.Field)
+	}
+	return fmt.Sprintf("%v after %s", time.Duration(l.Millis)*time.Millisecond, l.Field)
+}
+
+// MayOutlast reports whether some row could expire later under l than under other. Either may be nil.
+func (l *Lifetime) MayOutlast(other *Lifetime) bool {
+	return other != nil && (l == nil || l.Field != other.Field || l.Millis > other.Millis)
+}
+
+func (t *TableDefinition) verifyLifetime() error {
+	if t.Lifetime == nil {
+		return nil
+	}
+	field := findField(t.Fields, t.Lifetime.Field)
+	const allowedKinds = 1<<value.Number | 1<<value.Null
+	switch {
+	case field == nil:
+		return fmt.Errorf("the table has no top-level field %q", t.Lifetime.Field)
+	case !field.Validator.GetKinds().Has(value.Number) || field.Validator.GetKinds()&^allowedKinds != 0:
+		return fmt.Errorf("field %q must be a number of milliseconds since the Unix epoch, and is %v", field.Name, field.Validator)
+	case t.Lifetime.Millis < 0 || t.Lifetime.Millis > maxLifetimeMillis:
+		return fmt.Errorf("the lifetime is %d ms, and must be from 0 to 100 years", t.Lifetime.Millis)
+	}
+	return nil
+}
+
+// FindExpiringTable returns the name of the first table with a Lifetime, or "".
+func (d Definition) FindExpiringTable() string {
+	for _, table := range d.Tables {
+		if table.Lifetime != nil {
+			return table.Name
+		}
+	}
+	return ""
+}
+
+// ComputeExpiry returns the timestamp at which a row with fields, and each of its index entries, is stored to expire, or 0 for never.
+// While a schema change extends the lifetime, that is the later of the two expiries.
+func (t *Table) ComputeExpiry(fields []value.Value) kv.Timestamp {
+	expiry := t.computeOwnExpiry(fields)
+	if expiry == 0 || t.Change == nil || t.Change.longerLived == nil {
+		return expiry
+	}
+	if extended := t.Change.longerLived.computeOwnExpiry(fields); extended == 0 || extended > expiry {
+		return extended
+	}
+	return expiry
+}
+
+func (t *Table) computeOwnExpiry(fields []value.Value) kv.Timestamp {
+	if t.Lifetime == nil {
+		return 0
+	}
+	start := getField(fields, t.columnsByName[t.Lifetime.Field].ID)
+	if start.Kind != value.Number {
+		return 0
+	}
+	return function.ConvertMillis(start.Number + float64(t.Lifetime.Millis))
+}

@@ -1,0 +1,35 @@
+# Time in the read set, and expiry
+
+## Problem
+
+Checkpoints add about 1 TB a day. Deleting them by hand took all 7 cores of a test cluster at 44,000 rows a second, and the obvious job needed 9.8 s to find nothing among its own tombstones.
+"Loads that are late now" needed a job that wrote a flag.
+
+## Design
+
+A run has a clock, which records the first timestamp at which the outcome may differ. The lower end of that range is not needed: labels rise, and a commit is above its snapshot.
+
+| Question | Chosen | Rejected, by argument |
+|---|---|---|
+| Where is the expiry? | In a header of each stored row and entry, which the snapshot strips. Index kinds know nothing of it | In the row's field only. Storage knows no schema, and an index entry would need its row |
+| Who hides expired values? | Storage, the snapshot and the patcher | Only the snapshot. The patcher compares rows by position, so it would take an expired first row for the row that the query saw |
+| How does a query learn of its boundary? | One timer for each query in a tree, checked after each answer of the oracle. A run moves it only to an earlier time | A scan of all queries, ten times a second |
+| A boundary of many queries | The background class | The herd classes, where the herd of a commit would wait behind it |
+| Bound of a group of mutations | The least of all members, against the last timestamp | One for each member, which gains at most 256 µs |
+| When is a bucket swept? | Each bucket keeps the range of its expiries, and is swept when an eighth of that has passed | By writes only. A bucket of old times gets none |
+| Pause after a restore | An ordinary snapshot protection | A second floor for expiry. It was built and deleted: a later overwrite would have hidden the restored row anyway |
+
+A longer lifetime is backfilled before its activation, and a shorter lifetime after it. One pass before the activation would do for both, but a deploy that is then refused would have removed rows.
+
+## What failed
+
+- A backfill batch must commit before its first row expires, which never happens at the old end of a busy table. Its clock now runs 2 s ahead. It skips the rows that expire meanwhile, and ends after they have.
+  A user's mutation has no such remedy, and fails with `conflict`.
+- No write removes an expired pair from a server's cache, so a query for the oldest rows would scan ever more of them. A scan that passes 256 expired pairs, and no more live pairs, drops its range from the cache.
+- The first merge of two buckets forgot the expiries of the right bucket, whose rows then stayed for good.
+- The simulation's last check read the disks at a stamp from before a wait of several seconds, below the collection bound. Without expiry nothing could change there.
+
+## Evidence
+
+The commit model shows that every participant must check the bound: with grants of two oracles, a check by the first participant alone commits too late. The simulation's scenarios `expiry-under-minority` and
+`expiry-under-changes` catch five deliberate bugs, at seeds 2, 2, 4, 12 and 4: an unchecked bound, a relabeled result, a patch that ignores expiries, no run at an expiry, and an early removal.
