@@ -329,3 +329,9 @@ last third after the warm-up, and a bold one misses its [bound](../docs/benchmar
 | Results checked | 4.4M | 6.2M |
 
 Storage memory rises and falls between 840 and 1,150 MiB in both runs, and had its maximum in minute 12 of the first and minute 67 of the second.
+
+## Fourth pass, with large regions and request homes
+
+**Question.** On one machine, large regions and request homes cut the Raft groups and participants of a commit. Do they also cut the packets between machines, which set the latency of the
+third pass, and which step of a claim is then the slowest? Loopback has no cost per packet and no loss, so it cannot say. The smallest cluster with the fleet's ratios that showed the
+problem is a third of the fleet: 20 storage nodes of 4 cores, 4 servers of 8, and 5 generators.
