@@ -335,3 +335,5 @@ Storage memory rises and falls between 840 and 1,150 MiB in both runs, and had i
 **Question.** On one machine, large regions and request homes cut the Raft groups and participants of a commit. Do they also cut the packets between machines, which set the latency of the
 third pass, and which step of a claim is then the slowest? Loopback has no cost per packet and no loss, so it cannot say. The smallest cluster with the fleet's ratios that showed the
 problem is a third of the fleet: 20 storage nodes of 4 cores, 4 servers of 8, and 5 generators.
+
+**Second question,** for the same cluster. Do the bounds for storage faults hold at peak with few, large regions? One leader now carries a twentieth of all commits, and a silent machine differs from a killed process.
