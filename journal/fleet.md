@@ -337,3 +337,16 @@ third pass, and which step of a claim is then the slowest? Loopback has no cost 
 problem is a third of the fleet: 20 storage nodes of 4 cores, 4 servers of 8, and 5 generators.
 
 **Second question,** for the same cluster. Do the bounds for storage faults hold at peak with few, large regions? One leader now carries a twentieth of all commits, and a silent machine differs from a killed process.
+
+One run each, on 264 sockets, with mutual TLS. The hosts were oversubscribed: most machines lost 0.3 to 2 s of CPU to theirs for each second that they used, and one generator 6 cores.
+
+| Run | Result |
+|---|---|
+| Steady | Claim 50 / 623 ms, against 77 / 201 in the third pass. The p99 is from two seconds in which a generator lagged by 1.4 s; the median second had a delivery p99 of 119 ms. 143 Raft groups, 96% one participant, 15.4 cores of storage (23) and 9.9 of servers (14), 9.6 frames a commit (12) |
+| Storage faults: a kill, a pause, a power loss, the oracle killed, a zone cut off | Worst push 0.46 to 0.65 s, slowest answer 0.58 to 0.85 s. No violation in 2.1M results |
+| The restart of the killed node | Once a push of 0.98 s and an answer of 3.3 s, while one server reported a local delay of 0.57 s. Six other restarts had no such effect, so I take it for that server's host |
+| One of four servers killed | **A collapse that outlasted the 27 s of traffic:** resume p99 29 s, an answer of 52 s, 211,751 refusals, 30 late updates without a notice. The servers used 4.5 of their 8 cores |
+
+Timestamps are a third of all frames: each batch goes to three voters, and each answers. The kernels retransmitted almost only segments that had arrived, and the devices dropped none.
+
+**Third question.** What limits a server that has idle cores while it takes over 55,000 subscriptions? It needs a feed of 16,500 commits a second, and so the same cluster, this time with profiles of the collapse.
