@@ -35,15 +35,11 @@ func (p *Pool) findOverdueLeaf(now time.Duration) *queue {
 	return nil
 }
 
-// isAdmitted takes a node above the level of causes.
-func (p *Pool) isAdmitted(q *queue, now time.Duration) bool {
-	switch q {
-	case &p.newWork:
-		return len(p.busy) < maxWorkerCount/2 && p.window.hasCapacity(now)
-	case &p.classes[Mutation]:
-		return p.getUpdateDelay(now) <= maxUpdateDelay
+func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
+	if !class.IsNewWork() {
+		return true
 	}
-	return true
+	return len(p.busy) < maxWorkerCount/2 && p.getWindow(class).hasCapacity(now) && (class != Mutation || p.getUpdateDelay(now) <= maxUpdateDelay)
 }
 
 // chooseJob returns the leaf whose first job may start now, or nil.
@@ -54,8 +50,8 @@ func (p *Pool) chooseJob(now time.Duration) *queue {
 	if leaf := p.findOverdueLeaf(now); leaf != nil {
 		return leaf
 	}
-	for _, q := range [...]*queue{&p.classes[Mutation], &p.newWork} {
-		if q.current != nil && q.next == nil && p.isAdmitted(q, now) {
+	for class := Mutation; class.IsNewWork(); class++ {
+		if q := &p.classes[class]; q.current != nil && q.next == nil && p.isAdmitted(class, now) {
 			q.link(now)
 		}
 	}
@@ -112,6 +108,7 @@ func (p *Pool) GetRouteDelay(route Route) time.Duration {
 
 // Admission is the state of a Pool's new work.
 type Admission struct {
+	// WindowSize is the number of mutations that may be in progress.
 	WindowSize int
 	// Delay is how long the new work of a caller without a backlog waits.
 	Delay time.Duration
@@ -123,6 +120,7 @@ func (p *Pool) GetAdmission() Admission {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.window.advance(now)
-	return Admission{p.window.getSize(), delay}
+	mutations := p.getWindow(Mutation)
+	mutations.advance(now)
+	return Admission{mutations.getSize(), delay}
 }

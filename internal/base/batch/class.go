@@ -23,6 +23,7 @@ const (
 	// Background is work on which the deadline of no commit depends.
 	Background
 	classCount
+	newWorkClassCount = Resume - Mutation + 1
 )
 
 const (

@@ -152,8 +152,10 @@ func (m *model) checkInvariants() {
 		}
 		return total
 	}
-	assert.Equal(t, sum(p.window.opened[:]), p.window.openCount)
-	assert.Equal(t, sum(p.window.ended[:]), p.window.endedCount)
+	for _, window := range p.windows {
+		assert.Equal(t, sum(window.opened[:]), window.openCount)
+		assert.Equal(t, sum(window.ended[:]), window.endedCount)
+	}
 }
 
 func (m *model) isFinished() bool {
@@ -190,7 +192,10 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	m.checkInvariants()
 	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission())
 	p.mutex.Lock()
-	assert.Zero(t, len(p.busy)+int(p.root.activeCount)+p.window.openCount)
+	assert.Zero(t, len(p.busy)+int(p.root.activeCount))
+	for _, window := range p.windows {
+		assert.Zero(t, window.openCount)
+	}
 	assert.False(t, p.root.queuedCount > 0 || p.isCheckPending || p.isStarting, "an idle pool has a job, a timer or a task")
 	p.mutex.Unlock()
 	p.Close()

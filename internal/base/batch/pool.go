@@ -4,7 +4,7 @@
 //     handles each event at once, and a busy one shares each system call among the events that arrived during the last.
 //   - Jobs wait in one fair queue. Classes of work take turns by measured time, as do the causes within a class and the
 //     callers within a cause. A processor stays idle only if the waiting jobs may be long, or are not admitted.
-//   - New work is admitted while the admission window has capacity, and a mutation only while updates are not delayed.
+//   - New work is admitted while the admission window of its class has capacity, and a mutation only while updates are not delayed.
 package batch
 
 import (
@@ -48,14 +48,14 @@ type Pool struct {
 
 	unusedQueues sync.Pool // of *queue
 
-	mutex         sync.Mutex
-	root, newWork queue
-	classes       [classCount]queue
+	mutex   sync.Mutex
+	root    queue
+	classes [classCount]queue
 	// otherCauses stands for a nil Route.Cause. Its jobs have nothing in common, so it counts none of them and is never slow.
 	otherCauses Flow
 	jobCount    uint64                  // ever queued
 	expiring    fifo.Queue[expiringJob] // oldest first
-	window      window
+	windows     [newWorkClassCount]window
 	busy        []*Worker
 	idle        []*Worker       // the last is woken first, since its stack is still cached
 	counts      [stateCount]int // of busy workers
@@ -68,13 +68,10 @@ type Pool struct {
 func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 	p := &Pool{host: h, processorCount: processorCount, flush: flush, closed: h.NewSignal()}
 	// The steady load gets longer turns than a herd, which takes all that it is offered.
-	p.newWork = queue{parent: &p.root, turnTime: 2 * turnTime}
 	for class := range classCount {
 		q := &p.classes[class]
 		*q = queue{parent: &p.root, class: class, turnTime: turnTime}
-		if class.IsNewWork() {
-			q.parent = &p.newWork
-		} else if class <= Update {
+		if class <= Update || class == Mutation {
 			q.turnTime = 2 * turnTime
 		}
 	}

@@ -19,8 +19,7 @@ const (
 
 // queue is a node of the fair queue, which is a tree: the root, classes, causes, callers, and perhaps their connections.
 // The children of a node take turns by deficit round robin. Jobs are charged after they have run, so a class or cause that has
-// overdrawn its turn skips later turns. The classes of new work have a common parent, so that they keep their order
-// while admission is closed. A node below a class exists only while it has jobs.
+// overdrawn its turn skips later turns. A node below a class exists only while it has jobs.
 type queue struct {
 	parent *queue
 	class  Class
@@ -227,7 +226,7 @@ func (q *queue) findOldestCause() *queue {
 
 func (p *Pool) canStart(q *queue, now time.Duration) bool {
 	if q.cause == nil {
-		return p.isAdmitted(q, now)
+		return p.isAdmitted(q.class, now)
 	}
 	// Started work holds a permit, so the work of a slow cause ends before more starts.
 	if q.class.IsNewWork() && q.flow != nil && q.cause.isSlow(now) && q.hasContinuation() {

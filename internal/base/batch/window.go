@@ -16,7 +16,8 @@ const (
 	meanSampleCount = 8
 )
 
-// window bounds the new work in progress, and so the queues that it builds in other processes.
+// window bounds the new work of one class that is in progress, and so the queues that it builds here and in other processes. Classes
+// differ in cost, so they share no window: the size that cheap mutations earn would start more first runs than the processors can finish.
 type window struct {
 	period                int64
 	firstPeriod           int64         // the permits of earlier ones have expired
@@ -30,6 +31,7 @@ type window struct {
 // Permit is one unit of new work in progress.
 type Permit struct {
 	pool   *Pool
+	window *window
 	period int64
 }
 
@@ -60,21 +62,28 @@ func (w *window) hasCapacity(now time.Duration) bool {
 	return w.openCount < w.getSize()
 }
 
-// AcquirePermit counts the job's work against the admission window, until Permit.Release.
+func (p *Pool) getWindow(class Class) *window { return &p.windows[class-Mutation] }
+
+// AcquirePermit counts the job's work against the admission window of its class, until Permit.Release. A job that is not new work,
+// such as the retry of a mutation, counts as a Mutation.
 func (w *Worker) AcquirePermit() Permit {
 	p := w.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.window.advance(w.startTime)
-	p.window.opened[p.window.period%maxExpiryPeriodCount]++
-	p.window.openCount++
-	// A permit costs the caller its part of the window's time, so that callers share storage as they share processors.
-	// The last permit costs its cause and its class as much.
-	isLast := p.window.openCount >= p.window.getSize()
-	for q := w.leaf; q.isCaller || isLast && q.class.IsNewWork(); q = q.parent {
-		q.credit -= targetPeriodCount * windowPeriod / time.Duration(p.window.getSize())
+	window := p.getWindow(Mutation)
+	if w.leaf.class.IsNewWork() {
+		window = p.getWindow(w.leaf.class)
 	}
-	return Permit{p, p.window.period}
+	window.advance(w.startTime)
+	window.opened[window.period%maxExpiryPeriodCount]++
+	window.openCount++
+	// A permit costs the caller its part of the window's time, so that callers share storage as they share processors.
+	// The last permit costs its cause as much.
+	isLast := window.openCount >= window.getSize()
+	for q := w.leaf; q.isCaller || isLast && q.cause != nil && q.class.IsNewWork(); q = q.parent {
+		q.credit -= targetPeriodCount * windowPeriod / time.Duration(window.getSize())
+	}
+	return Permit{p, window, window.period}
 }
 
 // Release reports how the work ended. It does not block, and does nothing for the zero Permit.
@@ -83,7 +92,7 @@ func (t Permit) Release(isSuccess bool) {
 	if p == nil {
 		return
 	}
-	now, w := p.host.Now(), &p.window
+	now, w := p.host.Now(), t.window
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if w.advance(now); t.period >= w.firstPeriod {
