@@ -350,3 +350,6 @@ One run each, on 264 sockets, with mutual TLS. The hosts were oversubscribed: mo
 Timestamps are a third of all frames: each batch goes to three voters, and each answers. The kernels retransmitted almost only segments that had arrived, and the devices dropped none.
 
 **Third question.** What limits a server that has idle cores while it takes over 55,000 subscriptions? It needs a feed of 16,500 commits a second, and so the same cluster, this time with profiles of the collapse.
+
+The collapse repeated, for 17 s. A goroutine dump had 4,894 first runs that had their rows and waited for a processor, and most processors waited for the cache's mutex. My first
+guesses, the clients' backoff and the storage nodes' reads, were wrong: storage was half idle. [Two causes fed each other](mass-resume.md).

@@ -67,7 +67,6 @@ type Cache struct {
 	gapStates    map[string]gapState // by the prefix of the index
 	evictionHand clockHand
 	draft        draft
-	spans        []kv.Span // scratch space
 
 	// frontierMutex serializes the publishing of frontiers, and guards the fields below.
 	frontierMutex          sync.Mutex
@@ -141,24 +140,23 @@ func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp,
 	if len(readSet) == 0 {
 		return kv.Stamp{}, nil
 	}
+	spans := make([]kv.Span, 0, 16)
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.log.floor.Timestamp > since {
 		stamp = c.log.floor
 	}
-	spans := c.spans[:0]
 	for span := range readSet.Spans() {
 		if !span.IsPoint() || c.log.mayHaveWrite(c.hashKey(span.Start), since) {
 			spans = append(spans, span)
 		}
 	}
-	c.log.visitWrites(spans, since, func(write *loggedWrite) {
+	view := c.log.getView(since)
+	c.mutex.Unlock()
+	view.visitWrites(kv.NewSpanSet(spans), func(write *loggedWrite) {
 		if write.stamp.Timestamp > stamp.Timestamp {
 			stamp, key = write.stamp, write.Key
 		}
 	})
-	clear(spans)
-	c.spans = spans
 	return stamp, key
 }
 

@@ -138,35 +138,44 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 	return deferred, flights
 }
 
-// installPoints caches entries that were read at timestamp. It requires c.mutex.
+// installPoints caches entries that were read at timestamp. It requires c.mutex, and may release it meanwhile.
 func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usageLevel) {
-	if c.log.floor.Timestamp > timestamp {
-		return
-	}
-	for _, e := range entries {
+	var writtenKeys []kv.Span
+	entries = slices.DeleteFunc(entries, func(e entry) bool {
 		key := e.getKey(0)
-		hash := c.hashKey(key)
-		if existing, old := c.points.findSlot(key, hash); existing != nil && old.isValidAt(timestamp) {
-			continue
+		if c.log.mayHaveWrite(c.hashKey(key), timestamp) {
+			writtenKeys = append(writtenKeys, kv.Span{Start: key})
+			return false
 		}
-		if !c.log.mayHaveWrite(hash, timestamp) {
-			c.points.putEntry(e, hash, level)
-			continue
-		}
-		// Readers must never see the entry without its logged writes.
-		if c.draftFill(e, kv.Span{Start: key}) {
-			c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
-		}
+		c.installPoint(e, nil, level)
+		return true
+	})
+	writes := c.collectWrites(writtenKeys, timestamp)
+	for _, e := range entries {
+		c.installPoint(e, writes.findWrites(kv.Span{Start: e.getKey(0)}), level)
 	}
 	c.enforceMemoryLimit()
 }
 
-// draftFill sets c.draft to e with the logged writes to span above its base, and reports whether
-// the result is small enough to cache.
-func (c *Cache) draftFill(e entry, span kv.Span) bool {
+// installPoint caches e together with writes, which are all logged writes to its key above its base.
+func (c *Cache) installPoint(e entry, writes sortedWrites, level usageLevel) {
+	key := e.getKey(0)
+	hash := c.hashKey(key)
+	existing, old := c.points.findSlot(key, hash)
+	switch {
+	case c.log.floor.Timestamp > e.getBase() || existing != nil && old.isValidAt(e.getBase()):
+	case len(writes) == 0:
+		c.points.putEntry(e, hash, level)
+	case c.draftFill(e, writes):
+		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
+	}
+}
+
+// draftFill sets c.draft to e with writes, and reports whether the result is small enough to cache.
+func (c *Cache) draftFill(e entry, writes sortedWrites) bool {
 	c.draft.loadEntry(e)
 	writeCount, byteCount := 0, 0
-	c.log.visitWrites([]kv.Span{span}, e.getBase(), func(write *loggedWrite) {
+	for _, write := range writes {
 		switch write.state {
 		case valueKnown:
 			byteCount += len(write.Value)
@@ -176,7 +185,7 @@ func (c *Cache) draftFill(e entry, span kv.Span) bool {
 		case valueSkipped:
 			c.draft.limit = min(c.draft.limit, write.stamp.Timestamp)
 		}
-	})
+	}
 	return writeCount < maxEntryVersionCount && byteCount < maxEntryBytes
 }
 
@@ -211,11 +220,20 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if e != nil {
-			c.installRange(covered, e, own.timestamp, s.level)
+			c.installRange(e, covered, s.level)
 		}
 		c.finishFlight(own)
 	}
 	return covered, e
+}
+
+// installRange caches e as the content of span. It requires c.mutex, and may release it meanwhile.
+func (c *Cache) installRange(e entry, span kv.Span, level usageLevel) {
+	writes := c.collectWrites([]kv.Span{span}, e.getBase())
+	if c.log.floor.Timestamp <= e.getBase() && c.draftFill(e, writes) {
+		c.segments.replaceRange(c.mergeEmptyNeighbors(span), &c.draft, level)
+		c.enforceMemoryLimit()
+	}
 }
 
 // packRange returns the part of the request that result covers, and its content.

@@ -1,10 +1,8 @@
 package cache
 
 import (
-	"bytes"
 	"math"
-	"slices"
-	"sort"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -13,7 +11,7 @@ import (
 const (
 	logRetention       = 3 * time.Second
 	maxLogBytes        = 64 << 20
-	writeOverheadBytes = 128
+	writeOverheadBytes = 136
 	keyFilterSize      = 1 << 16
 	maxChunkWriteCount = 512
 	maxChunkBytes      = 1 << 20
@@ -35,10 +33,13 @@ type commitLog struct {
 // checking a span against half a second of the fleet's writes takes a hundred binary searches.
 type logChunk struct {
 	writes    []loggedWrite
-	isSorted  bool
 	newest    kv.Stamp // of this and all earlier chunks
 	byteCount int
 	startTime time.Duration
+	next      *logChunk // nil while the chunk grows; afterwards the fields above never change
+
+	sortOnce sync.Once
+	sorted   sortedWrites
 }
 
 type loggedWrite struct {
@@ -71,6 +72,7 @@ func (l *commitLog) appendWrite(write loggedWrite, hash uint64, now time.Duratio
 		added := &logChunk{startTime: now}
 		if last != nil {
 			added.writes, added.newest = make([]loggedWrite, 0, len(last.writes)), last.newest
+			last.next = added
 		}
 		last, l.chunks = added, append(l.chunks, added)
 	}
@@ -102,45 +104,4 @@ func (l *commitLog) discardOldCommits(now time.Duration) {
 // mayHaveWrite reports false only if no logged write of the key with this hash is above since.
 func (l *commitLog) mayHaveWrite(hash uint64, since kv.Timestamp) bool {
 	return l.newestWrites[hash%keyFilterSize] > since
-}
-
-// visitWrites visits the logged writes above since whose keys are in spans, which it reorders.
-func (l *commitLog) visitWrites(spans []kv.Span, since kv.Timestamp, visit func(*loggedWrite)) {
-	if len(spans) == 0 {
-		return
-	}
-	set := kv.NewSpanSet(spans)
-	last := len(l.chunks) - 1
-	for index := last; index >= 0 && l.chunks[index].newest.Timestamp > since; index-- {
-		chunk := l.chunks[index]
-		if index == last || len(set) > len(chunk.writes)/8 {
-			for position := range chunk.writes {
-				if write := &chunk.writes[position]; write.stamp.Timestamp > since && set.Contains(write.Key) {
-					visit(write)
-				}
-			}
-			continue
-		}
-		for _, span := range set {
-			writes := chunk.findWrites(span)
-			for position := range writes {
-				if write := &writes[position]; write.stamp.Timestamp > since {
-					visit(write)
-				}
-			}
-		}
-	}
-}
-
-func (c *logChunk) findWrites(span kv.Span) []loggedWrite {
-	if !c.isSorted {
-		slices.SortFunc(c.writes, func(a, b loggedWrite) int { return bytes.Compare(a.Key, b.Key) })
-		c.isSorted = true
-	}
-	start := sort.Search(len(c.writes), func(index int) bool { return bytes.Compare(c.writes[index].Key, span.Start) >= 0 })
-	end := start
-	for end < len(c.writes) && span.Contains(c.writes[end].Key) {
-		end++
-	}
-	return c.writes[start:end]
 }

@@ -452,7 +452,8 @@ func TestLogMatchesLinearScan(t *testing.T) {
 					expected = append(expected, write.stamp.Timestamp)
 				}
 			}
-			log.visitWrites(spans, since, func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) })
+			view := log.getView(since)
+			view.visitWrites(kv.NewSpanSet(spans), func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) })
 			slices.Sort(expected)
 			slices.Sort(actual)
 			require.Equal(t, expected, actual)

@@ -30,16 +30,8 @@ func (s *Snapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount i
 		}
 		covered, fetched := packRange(requests[requestIndex], result, timestamp)
 		c.mutex.Lock()
-		c.installRange(covered, fetched, timestamp, s.level)
+		c.installRange(fetched, covered, s.level)
 		c.mutex.Unlock()
 	}
 	return s.err
-}
-
-// installRange caches the content of covered, which was read at timestamp. It requires c.mutex.
-func (c *Cache) installRange(covered kv.Span, fetched entry, timestamp kv.Timestamp, level usageLevel) {
-	if c.log.floor.Timestamp <= timestamp && c.draftFill(fetched, covered) {
-		c.segments.replaceRange(c.mergeEmptyNeighbors(covered), &c.draft, level)
-		c.enforceMemoryLimit()
-	}
 }

@@ -1,0 +1,34 @@
+# A server that takes over another's clients
+
+## Problem
+
+At a third of the fleet, killing one of four servers delayed the other three for 17 s in one run and over 27 s in another, while they used half of their cores ([fleet.md](fleet.md)).
+One machine had not shown it, since one of the causes grows with the commit rate of the whole cluster.
+
+1. Mutations and first runs shared one admission window, whose size is the work that ended in the last 100 ms. Cheap mutations made it large. A first run is cheap to start and costly to
+   finish, so resumes took the whole window at once, and then waited for processors. Their permits expired, as if a region were down, which admitted more. Mutations waited for the same permits.
+2. A run checks each span that it read against the commits since its timestamp, once to cache it and once to register it. That search held the cache's mutex, and costs in proportion to the age
+   of the run times the commit rate: 3.7 of 8 s on one server. The feed and every cache miss wait for that mutex, so late runs made all runs later. After 3 s the log is gone, and nothing is cached.
+
+## The window
+
+8,000 resumes of three reads and 3 ms each, beside 5,000 mutations a second, on four processors and a virtual clock:
+
+| Option | Longest resume, once started | Longest wait of a mutation |
+|---|---|---|
+| One window | 3.5 s | 2.0 s |
+| No new run of a function starts while its started runs wait | 1.6 to 2.6 s | 1.5 to 2.0 s |
+| **A window for each class** (chosen) | 0.28 s | 2 ms |
+
+I expected the second option to work. But a burst starts before the first of its reads returns, so nothing waits yet. The third also deletes the common parent of the classes of new work, and the
+charge that kept their order. Its cost: with slow storage a server has up to 384 requests in progress instead of 128.
+
+## The search
+
+| Option | Verdict |
+|---|---|
+| A filter by key prefix | An update for each prefix length of every intent, on the feed's one task |
+| Merging sorted chunks | Fewer searches, but a large merge stalls the feed |
+| **Search an immutable view without the mutex** (chosen) | The same work, in parallel, and charged to the run's class. A fill then checks only the writes that arrived meanwhile under the mutex |
+
+The first two were rejected by argument.
