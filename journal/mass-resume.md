@@ -32,3 +32,14 @@ charge that kept their order. Its cost: with slow storage a server has up to 384
 | **Search an immutable view without the mutex** (chosen) | The same work, in parallel, and charged to the run's class. A fill then checks only the writes that arrived meanwhile under the mutex |
 
 The first two were rejected by argument.
+
+## Result
+
+The same fault at a third of the fleet, one run each, on machines of differing speed. The two changes were not run apart there.
+
+| | Slowest answer | Worst push |
+|---|---|---|
+| Before | 52 s; 21 s | 18.7 s; 15.9 s |
+| After | 0.8 s | 10.1 s |
+
+The late pushes are now those of the moved subscriptions, which each server resumes at 4,000 a second.
