@@ -22,8 +22,8 @@ type offer struct {
 	Code      int      `json:"code"`
 	Tags      []string `json:"tags"`
 	SentAt    *int64   `json:"sentAt"`
-	Latitude  float64  `json:"latitude,omitzero"`
-	Longitude float64  `json:"longitude,omitzero"`
+	Latitude  *float64 `json:"latitude,omitzero"`
+	Longitude *float64 `json:"longitude,omitzero"`
 }
 
 // loadOfferApp takes a bundle of the form "LIFETIME [INDEX FIELD]". The index is unique.
@@ -61,7 +61,7 @@ func loadOfferApp(bundle []byte) (catalog.Code, error) {
 	readset.Query(app, "offers:count", func(ctx *readset.QueryContext, _ struct{}) (int, error) { return countRows(ctx) })
 	readset.Mutation(app, "offers:put", func(ctx *readset.MutationContext, arguments struct{ Rows []offer }) (int, error) {
 		for _, row := range arguments.Rows {
-			row.Latitude, row.Longitude = 1+float64(row.ID)/1000, 1
+			row.Latitude, row.Longitude = new(1+float64(row.ID)/1000), new(1.0)
 			if err := offers.Put(ctx, &row); err != nil {
 				return 0, err
 			}
