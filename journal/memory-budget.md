@@ -46,5 +46,13 @@ In the last phase the slowest small query beside them took 4.15 s before, and 0.
 
 These are the tightest settings that are accepted, and they cost a factor of three in time. The manual recommends a cache of half the budget.
 The limit is soft: if live data exceeds it, as from very many regions, the process slows down and still grows. An alert covers that.
-Each small TypeScript run in progress holds a VM that no part counts; admission and the limit of 4,096 runs bound them.
-`cluster up` gives each of its processes the default of the whole machine.
+
+## Small TypeScript heaps
+
+A heap could grow by 4 MiB for free, so 4,096 runs that waited for storage could hold over 16 GiB that no part counted.
+
+| Option | Result |
+|---|---|
+| Charge every run the whole 4 MiB | Not built: a server with 8 GB would refuse runs from about 170 in progress, near the smallest admission window |
+| Charge growth in small steps | Not built: it changes the allocator's hot path, for runs that are few while they compute |
+| **Charge the resident bytes at the start of a run, and again before a read** | Chosen. Only waiting runs can be many. The charge has a limit of its own, so large runs still cannot harm small ones |

@@ -18,7 +18,7 @@ import (
 // defaultLimits apply to each run, and to the evaluation of each module.
 var defaultLimits = quickjs.Limits{
 	MemoryBytes: 512 << 20,
-	Budget:      &quickjs.MemoryBudget{LimitBytes: 2 << 30},
+	Budget:      &quickjs.MemoryBudget{LimitBytes: 2 << 30, SmallLimitBytes: 1 << 30},
 	StackDepth:  4096,
 	RunTime:     5 * time.Second,
 }
@@ -26,9 +26,13 @@ var defaultLimits = quickjs.Limits{
 var heapBudgetSetting sync.Once
 
 // SetHeapBudget sets the memory that the large heaps of this process share, but to no less than the limit of one run.
-// Call it before Load. Only the first call has an effect.
+// The small heaps share half as much. Call it before Load. Only the first call has an effect.
 func SetHeapBudget(limitBytes int64) {
-	heapBudgetSetting.Do(func() { defaultLimits.Budget.LimitBytes = max(limitBytes, int64(defaultLimits.MemoryBytes)) })
+	heapBudgetSetting.Do(func() {
+		budget := defaultLimits.Budget
+		budget.LimitBytes = max(limitBytes, int64(defaultLimits.MemoryBytes))
+		budget.SmallLimitBytes = budget.LimitBytes / 2
+	})
 }
 
 // maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.
@@ -102,7 +106,7 @@ func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 	outcome, err := sandbox.runFunction(f, call)
 	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
-		err = function.NewError(errorcode.Overloaded, "%s needs memory that other large runs are using", f.name)
+		err = function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using", f.name)
 	}
 	if errors.Is(err, quickjs.ErrTimeout) {
 		err = function.NewError(errorcode.FunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)

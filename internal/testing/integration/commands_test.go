@@ -89,10 +89,13 @@ func requireNotes(t *testing.T, url, expected string) {
 func TestClusterUpRestartsAndRestores(t *testing.T) {
 	t.Parallel()
 	directory, backupDirectory := t.TempDir(), t.TempDir()
-	up := getCommand(t, "cluster", "up", "--app", writeApp(t), "--data-dir", directory, "--storage-nodes", "3", "--subscription-servers", "1")
+	up := getCommand(t, "cluster", "up", "--app", writeApp(t), "--data-dir", directory, "--storage-nodes", "3", "--subscription-servers", "1", "--memory", "16GiB")
 	parent := startCommand(t, up...)
 	nodes := waitForManifest(t, directory, nil)
 	require.Len(t, nodes, 4)
+	for _, node := range nodes {
+		require.Contains(t, strings.Join(node.Command, " "), "--memory 4294967296")
+	}
 	url := nodes[3].URL
 	for _, arguments := range [][]string{
 		{"region", "split", "--table", "notes", "--at", `"m"`, "--data-dir", directory},

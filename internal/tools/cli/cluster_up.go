@@ -34,6 +34,8 @@ func newClusterUpCommand(options Options) *cobra.Command {
 	flags.IntVar(&cluster.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default: as before, or 3)")
 	flags.IntVar(&cluster.ServerCount, "subscription-servers", 2, "number of subscription servers")
 	flags.BoolVar(&cluster.HasNodeTLS, "node-tls", false, "use mutual TLS between the nodes")
+	var memory memoryFlags
+	flags.Var(&memory.total, "memory", "memory of all nodes together (default: 80% of the machine's or container's)")
 	var deployOptions catalog.DeployOptions
 	registerAllowBreaking(command, &deployOptions.AllowsBreakingChanges)
 	if options.GoApp != nil {
@@ -50,6 +52,10 @@ func newClusterUpCommand(options Options) *cobra.Command {
 		if flags.Changed("storage-nodes") && cluster.StorageNodeCount < 1 {
 			return fmt.Errorf("--storage-nodes must be at least 1, got %d", cluster.StorageNodeCount)
 		}
+		if err := memory.resolveTotal(); err != nil {
+			return err
+		}
+		cluster.DivideMemory = memory.divideTotal
 		cluster.ServerArguments, cluster.Logger = serverArguments, GetLogger(command)
 		cluster.AdminToken, cluster.JWTSecret = os.Getenv(adminTokenVariable), os.Getenv(jwtSecretVariable)
 		if *appDirectory != "" {

@@ -50,6 +50,11 @@ func (m *memoryFlags) resolveTotal() error {
 	return nil
 }
 
+// divideTotal returns the budget of each of processCount processes, in whole MiB.
+func (m *memoryFlags) divideTotal(processCount int) int64 {
+	return int64(max(m.total/byteSize(processCount)&^(1<<20-1), minMemoryBudget))
+}
+
 func (m *memoryFlags) resolveForStorage() error {
 	if err := m.resolveTotal(); err != nil {
 		return err

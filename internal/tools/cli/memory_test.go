@@ -17,6 +17,12 @@ func TestDefaultPartsLeaveAQuarterOfTheMemoryBudget(t *testing.T) {
 	}
 }
 
+func TestProcessesOfALocalClusterShareTheMemoryBudget(t *testing.T) {
+	flags := memoryFlags{total: 10 << 30}
+	require.EqualValues(t, 2<<30, flags.divideTotal(5))
+	require.EqualValues(t, minMemoryBudget, flags.divideTotal(20))
+}
+
 func TestSizesThatDoNotFitTheMemoryBudgetAreRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	requireTranscript(t, "", `

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -49,6 +50,8 @@ type Options struct {
 	ServerCount      int
 	// StorageArguments and ServerArguments are appended to the nodes' commands.
 	StorageArguments, ServerArguments []string
+	// DivideMemory, if set, returns the --memory of each node. StorageArguments and ServerArguments override that.
+	DivideMemory func(nodeCount int) int64
 	// AdjustCommand, if set, returns the command to run instead, for the node with an index among those of its role.
 	AdjustCommand func(role string, index int, command []string) []string
 	// Environment holds additional NAME=value entries for all nodes.
@@ -217,6 +220,9 @@ func (c *Cluster) newNode(role string, index int, name, address string, argument
 		"--admin-token-file", c.GetPath(AdminTokenFile))
 	if ip, _, _ := net.SplitHostPort(address); c.options.HasDistinctIPs {
 		command = append(command, "--source-ip", ip)
+	}
+	if c.options.DivideMemory != nil {
+		command = append(command, "--memory", strconv.FormatInt(c.options.DivideMemory(len(c.layout.StorageAddresses)+c.options.ServerCount), 10))
 	}
 	if c.options.HasNodeTLS {
 		command = append(command, "--certs-dir", c.GetPath(CertsDirectory))

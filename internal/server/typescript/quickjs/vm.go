@@ -25,7 +25,7 @@ import (
 // Limits bounds one run.
 type Limits struct {
 	MemoryBytes int           // size of the heap
-	Budget      *MemoryBudget // bounds the large heaps of all VMs together
+	Budget      *MemoryBudget // bounds the heaps of all VMs together
 	StackDepth  int           // a JavaScript call counts 1; a call through a built-in counts up to 9
 	RunTime     time.Duration // excludes waits for a CPU, and the time between BeginWait and EndWait
 }
@@ -59,6 +59,8 @@ type VM struct {
 	isBroken bool
 	// touchedBytes is the longest prefix of the arena that an earlier run has used.
 	touchedBytes int
+	// smallChargeBytes is what the run in progress has drawn on MemoryBudget.SmallLimitBytes.
+	smallChargeBytes int
 
 	promiseShape           uintptr
 	hookClassCount         engine.TJSClassID
@@ -174,6 +176,10 @@ func (vm *VM) Run(body func() error) (err error) {
 		panic("quickjs: Run on a VM that is not reusable")
 	}
 	vm.touchedBytes = max(vm.touchedBytes, vm.arena.getHeader().usedBytes)
+	defer vm.refundSmallHeap()
+	if !vm.chargeSmallHeap() {
+		return ErrBudgetExhausted
+	}
 	copy(vm.arena, vm.snapshot)
 	vm.rejections = vm.rejections[:0]
 	vm.reset()
@@ -206,8 +212,14 @@ func (vm *VM) classifyPanic(recovered any) error {
 	panic(recovered)
 }
 
-// BeginWait stops counting run time until EndWait.
-func (vm *VM) BeginWait() { vm.watchdog.isWaiting.Store(true) }
+// BeginWait stops counting run time until EndWait. It ends the run if the budget has no room for the VM's heap meanwhile.
+func (vm *VM) BeginWait() {
+	if !vm.chargeSmallHeap() {
+		vm.isBroken = true
+		panic(abort{ErrBudgetExhausted})
+	}
+	vm.watchdog.isWaiting.Store(true)
+}
 
 // EndWait resumes counting run time.
 func (vm *VM) EndWait() { vm.watchdog.isWaiting.Store(false) }

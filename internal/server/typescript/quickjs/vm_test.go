@@ -194,6 +194,31 @@ func TestLargeHeapsShareABudget(t *testing.T) {
 	assert.Zero(t, limits.Budget.usedBytes.Load())
 }
 
+func TestSmallHeapsOfWaitingRunsShareABudget(t *testing.T) {
+	limits := testLimits
+	limits.Budget = &MemoryBudget{LimitBytes: 1 << 30, SmallLimitBytes: 8 << 20}
+	// Each run allocates 3 MiB, and starts the next run while it waits.
+	var startRun func(depth int) (waitingCount int, err error)
+	startRun = func(depth int) (waitingCount int, _ error) {
+		vm, function := loadFunction(t, limits, `export default () => new ArrayBuffer(3 << 20)`)
+		defer vm.Close()
+		err := vm.Run(func() (err error) {
+			if _, err = vm.Call(function, Undefined); err == nil && depth < 10 {
+				vm.BeginWait()
+				defer vm.EndWait()
+				waitingCount, err = startRun(depth + 1)
+				waitingCount++
+			}
+			return err
+		})
+		return waitingCount, err
+	}
+	waitingCount, err := startRun(0)
+	require.ErrorIs(t, err, ErrBudgetExhausted)
+	require.Equal(t, 2, waitingCount)
+	require.Zero(t, limits.Budget.smallUsedBytes.Load())
+}
+
 func TestGarbageIsReclaimedWithinARun(t *testing.T) {
 	limits := testLimits
 	limits.MemoryBytes = 32 << 20
