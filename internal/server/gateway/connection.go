@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/scheduler"
 )
 
 // connection is one WebSocket. It has no goroutine of its own: see RunJob and flushAndUnlock.
@@ -29,6 +30,7 @@ type connection struct {
 	mutex  sync.Mutex
 	output
 	lease lease
+	holds scheduler.HoldSummary
 	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription

@@ -59,7 +59,7 @@ func (c *connection) suspendSubscriptions() {
 	if c.isSuspended || len(c.subscriptions) == 0 {
 		return
 	}
-	c.isSuspended = true
+	c.isSuspended, c.lease.isUniform = true, false
 	var handles []schedulerHandle
 	for _, s := range c.subscriptions {
 		handles, s.awaitsIdentity = append(handles, s.rebind(c, c.principal)), s.sentLabel != 0

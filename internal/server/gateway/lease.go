@@ -20,6 +20,9 @@ type lease struct {
 	// renewalTime is when completeTime was last computed.
 	renewalTime, completeTime time.Duration
 	isRenewalDue              bool
+	// isUniform means that no subscription needs a label, and each leased one is a single query that has had a result. Only an
+	// unsent update or a hold of the scheduler can then keep a subscription behind the scheduler's progress.
+	isUniform bool
 }
 
 func newLease(parameters url.Values, now time.Duration) (lease, *function.Error) {
@@ -58,7 +61,7 @@ func (l *lease) getHeartbeatTime(lastWriteTime, interval time.Duration) time.Dur
 	return min(lastWriteTime+interval, max(l.completeTime+l.getDuration()*7/8, l.renewalTime+interval/4))
 }
 
-// needsRenewal reports whether a message ends with a renewal, which costs a visit to each subscription.
+// needsRenewal reports whether a message ends with a renewal.
 func (l *lease) needsRenewal(now time.Duration) bool {
 	return l.isRequested() && (l.isRenewalDue || now-l.renewalTime >= l.getDuration()/5)
 }
@@ -69,11 +72,14 @@ func (l *lease) newRenewal(now time.Duration) protocol.Response {
 
 // renew passes emit a stale notice for each subscription that lags too far, and then a renewal.
 func (l *lease) renew(now time.Duration, progress *scheduler.Progress, subscriptions map[uint64]*subscription, emit func(protocol.Response)) {
-	minTime := now - l.getMaxLag()
-	l.renewalTime, l.completeTime, l.isRenewalDue = now, progress.Time, false
+	minTime, previousTime := now-l.getMaxLag(), l.completeTime
+	l.renewalTime, l.completeTime, l.isRenewalDue, l.isUniform = now, progress.Time, false, true
 	for _, s := range subscriptions {
 		if !s.isLeased && !s.needsLabel {
 			continue
+		}
+		if s.isLeased {
+			s.completeTime = max(s.completeTime, previousTime) // extend does not update it
 		}
 		s.updateCompleteTime(progress)
 		switch isTimely := s.completeTime >= minTime; {
@@ -87,8 +93,15 @@ func (l *lease) renew(now time.Duration, progress *scheduler.Progress, subscript
 			s.excludeFromLease()
 			emit(protocol.Response{Type: protocol.TypeStale, ID: s.id})
 		}
+		l.isUniform = l.isUniform && s.isUniform()
 	}
 	emit(l.newRenewal(now))
+}
+
+// extend is renew without the visit to each subscription. It requires isUniform, no unsent update and no hold.
+func (l *lease) extend(now time.Duration, progress *scheduler.Progress) protocol.Response {
+	l.renewalTime, l.completeTime, l.isRenewalDue = now, progress.Time, false
+	return l.newRenewal(now)
 }
 
 // admitUpdate follows slot.takeUpdate. A label puts s under the lease, so if s lags behind that, admitUpdate either passes emit
@@ -113,6 +126,7 @@ func (l *lease) admitUpdate(g *Gateway, s *subscription, update *protocol.Respon
 		s.excludeFromLease()
 		update.IsStale = true
 	}
+	l.isUniform = l.isUniform && s.isUniform()
 }
 
 // leaseState is the part of a subscription that its subscriber's lease maintains.
@@ -124,6 +138,9 @@ type leaseState struct {
 	// needsLabel means that the lease has marked it stale. The scheduler does not know of that, and may owe it no label.
 	needsLabel bool
 }
+
+// isUniform is lease.isUniform for one subscription.
+func (s *subscription) isUniform() bool { return !s.needsLabel && !s.isGroup && s.binding.hasResult }
 
 func (s *subscription) excludeFromLease() {
 	s.isLeased, s.needsLabel, s.isStaleSent = false, true, true

@@ -68,6 +68,19 @@ func TestLeaseDoesNotPassAnUnsentChange(t *testing.T) {
 	require.Equal(t, time.Second, l.completeTime)
 }
 
+func TestRenewalCountsEarlierExtensions(t *testing.T) {
+	s := &subscription{leaseState: leaseState{isLeased: true}, binding: &binding{handle: &heldHandle{heldTime: time.Hour}, hasResult: true}}
+	l, subscriptions := lease{maxStaleness: protocol.DefaultMaxStaleness}, map[uint64]*subscription{1: s}
+	refuseNotice := func(line protocol.Response) { require.Equal(t, protocol.TypeHeartbeat, line.Type) }
+	l.renew(time.Second, &scheduler.Progress{Time: time.Second}, subscriptions, refuseNotice)
+	require.True(t, l.isUniform)
+	l.extend(time.Minute, &scheduler.Progress{Time: time.Minute})
+	s.binding.hasResult = false // as after a change of identity
+	l.renew(time.Minute+time.Second, &scheduler.Progress{Time: time.Minute + time.Second}, subscriptions, refuseNotice)
+	require.Equal(t, time.Minute, l.completeTime)
+	require.False(t, l.isUniform)
+}
+
 func TestClientRecoversFromAStalledSpanAndAPausedFeed(t *testing.T) {
 	t.Parallel()
 	s := startServer(t, newStore())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/membership"
 )
@@ -19,6 +20,8 @@ const (
 	maxUncheckedTicks = 10
 	// drainTicks is how long a connection stays open after a refusing server has sent its drain line.
 	drainTicks = 5
+	// livenessPrefetchDistance is the number of checks that one cache miss lasts.
+	livenessPrefetchDistance = 4
 )
 
 // registry is the set of open connections.
@@ -108,7 +111,8 @@ func (g *Gateway) monitorLiveness() {
 			slot := &wheel[(position+1)%len(wheel)]
 			due, *slot = append(due, *slot...), nil
 		}
-		for _, c := range due {
+		for index, c := range due {
+			memory.Prefetch(due[min(index+livenessPrefetchDistance, len(due)-1)])
 			if remaining, isOpen := c.checkLiveness(now, period); isOpen {
 				slot := &wheel[(position+min(max(int(remaining/period), 1), len(wheel)-1))%len(wheel)]
 				*slot = append(*slot, c)

@@ -323,7 +323,11 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 	}
 	now := g.getTime()
 	if !c.isClosing && c.lease.needsRenewal(now) && (len(buffer) > maxHeaderBytes || c.lease.isRenewalDue) {
-		c.lease.renew(now, g.config.Scheduler.GetProgress(), c.subscriptions, emit)
+		if progress := g.config.Scheduler.GetProgress(); c.lease.isUniform && c.firstDirty == nil && !c.holds.HasHold(progress) {
+			emit(c.lease.extend(now, progress))
+		} else {
+			c.lease.renew(now, progress, c.subscriptions, emit)
+		}
 	}
 	if c.hasRemainder = (c.firstDirty != nil || c.lines != nil) && !c.isClosing; c.isClosing {
 		c.lines = nil // nothing may follow the close frame

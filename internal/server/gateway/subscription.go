@@ -147,6 +147,9 @@ func (b *binding) subscribe(queries *scheduler.Scheduler, calls []protocol.Call,
 func (b *binding) newRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
 	request := newQueryRequest(call, principal, b.subscription.memory.GetFlow())
 	request.IsResumed = b.isResumed
+	if c, isConnection := b.subscriber.(*connection); isConnection {
+		request.Holds = &c.holds
+	}
 	return request
 }
 

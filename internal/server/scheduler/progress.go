@@ -44,6 +44,14 @@ type progressHold struct {
 	minLabel kv.Timestamp
 }
 
+// HoldSummary spares the owner of several subscriptions a visit to each. The zero value is ready.
+type HoldSummary struct {
+	lastNumber atomic.Uint64 // the highest progressHold.lastNumber
+}
+
+// HasHold returns false only if Subscription.GetCompleteTime is at least progress.Time for all subscriptions with h in their Request.
+func (h *HoldSummary) HasHold(progress *Progress) bool { return h.lastNumber.Load() >= progress.number }
+
 // GetCompleteTime returns a time through which the subscription is complete, if it has a result. It takes no lock.
 func (u *Subscription) GetCompleteTime(progress *Progress) time.Duration {
 	isHeld := u.hold.lastNumber.Load() >= progress.number
@@ -61,6 +69,9 @@ func (u *Subscription) holdProgress(last *Progress, knownTime time.Duration) {
 	}
 	u.hold.completeTime.Store(int64(knownTime))
 	u.hold.lastNumber.Store(last.number + 1)
+	if summary := u.request.Holds; summary != nil {
+		raiseTimestamp(&summary.lastNumber, last.number+1)
+	}
 }
 
 // GetCompleteTime is Subscription.GetCompleteTime for the group.

@@ -31,6 +31,22 @@ func TestSlowRunHoldsOnlyItsOwnSubscriptions(t *testing.T) {
 	})
 }
 
+func TestHoldSummaryReportsOnlyItsOwnHolds(t *testing.T) {
+	runFixtureOn(t, 8, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(3 * time.Second)
+		slow, other := newRequest("slow", "a"), newRequest("get", "a")
+		slow.Holds, other.Holds = &HoldSummary{}, &HoldSummary{}
+		f.subscribe(slow)
+		f.subscribe(other)
+		sleepFor(10 * time.Second)
+		require.False(t, slow.Holds.HasHold(f.GetProgress()))
+		f.write("a", "1")
+		sleepFor(time.Second)
+		require.True(t, slow.Holds.HasHold(f.GetProgress()))
+		require.False(t, other.Holds.HasHold(f.GetProgress()))
+	})
+}
+
 func TestStalledSpanHoldsOnlyItsReaders(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		stalled, other := f.subscribe(newRequest("get", "a")), f.subscribe(newRequest("get", "c"))

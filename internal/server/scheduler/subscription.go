@@ -22,6 +22,8 @@ type Request struct {
 	IsResumed bool
 	// Flow is the caller's, and pays for its runs. The callers without one share a flow.
 	Flow *batch.Flow
+	// Holds may be nil.
+	Holds *HoldSummary
 }
 
 // Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps

@@ -18,9 +18,10 @@ func (m *Monitor) SaveMetrics(ctx context.Context, directory, label string) erro
 	return m.downloadFromAll(ctx, downloadTimeout, "/metrics", directory, label+".metrics")
 }
 
-// SaveProfiles writes a CPU profile of the next duration, and then a heap profile, for each node.
+// SaveProfiles writes a CPU profile of the next duration for each node, and a heap profile before and after that.
 func (m *Monitor) SaveProfiles(ctx context.Context, directory string, duration time.Duration) error {
 	return errors.Join(
+		m.downloadFromAll(ctx, downloadTimeout, "/debug/pprof/heap", directory, "start.heap.pprof"),
 		m.downloadFromAll(ctx, duration+downloadTimeout, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())), directory, "cpu.pprof"),
 		m.downloadFromAll(ctx, downloadTimeout, "/debug/pprof/heap", directory, "heap.pprof"))
 }
