@@ -262,20 +262,28 @@ func (m *hotMeasurement) makeRow(findings *checker.Findings, steady period, verd
 	row.ExtraReruns = int64(getExtra(func(at snapshot) float64 { return at.usage.Reruns }))
 	row.ExtraCPUSeconds = divide(getExtra(func(at snapshot) float64 { return at.usage.Storage.CPUSeconds + at.usage.Servers.CPUSeconds }), 1.0)
 
+	row.checkBounds(verdict, m.deliveryBound)
+	return row
+}
+
+// checkBounds takes the required time to the last delivery of a single write.
+func (row *HotRow) checkBounds(verdict *Verdict, deliveryBound time.Duration) {
 	name := row.Result + " " + row.Variant
 	switch row.Variant {
 	case "single", "claim":
-		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, m.deliveryBound)
+		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, deliveryBound)
 	case "repeated", "deploy":
-		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, max(m.deliveryBound, checker.MaxPushDelay))
+		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, max(deliveryBound, checker.MaxPushDelay))
 	case "reconnect":
-		verdict.requireAtMost(name+": resume p99", row.Resume.P99, max(m.deliveryBound, resumeBound))
+		verdict.requireAtMost(name+": resume p99", row.Resume.P99, max(deliveryBound, resumeBound))
+		return // when servers fail, bystanders lose their sockets too
+	case "cold":
+		return
 	}
-	// When servers fail, bystanders lose their sockets too.
-	if row.Resume.Count == 0 {
-		verdict.requireAtMost(name+": bystander p99", row.BystanderP99, bystanderBound)
+	verdict.requireAtMost(name+": bystander p99", row.BystanderP99, bystanderBound)
+	if row.Resume.Count > 0 {
+		verdict.MissedBounds = append(verdict.MissedBounds, fmt.Sprintf("%s: %d subscriptions resumed, although no server failed", name, row.Resume.Count))
 	}
-	return row
 }
 
 // WriteText implements Report.
