@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,9 +30,15 @@ type Code struct {
 	definition  schema.Definition
 	modules     []*module // those that export functions
 	recurrences recurrence.Set
+	// contextVersion is the highest of the contextMethodVersions that a module names.
+	contextVersion clusterversion.Version
 	// moduleFailures holds the error of each module that did not load, by name.
 	moduleFailures map[string]error
 }
+
+// contextMethodVersions has the methods of a function's context that the servers of an earlier cluster version lack. Such a
+// server would throw where the others return a result. A call cannot be seen without a run, so the name of the method counts.
+var contextMethodVersions = map[string]clusterversion.Version{"runQuery": clusterversion.Versioned, "isPast": clusterversion.Expiry}
 
 // module is a compiled module and the functions that it exports.
 type module struct {
@@ -78,6 +85,11 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 		firstFailure error
 	)
 	for _, source := range decoded.Modules {
+		for method, version := range contextMethodVersions {
+			if strings.Contains(source.Code, method) {
+				code.contextVersion = max(code.contextVersion, version)
+			}
+		}
 		var declarations []recurrence.Declaration
 		jobsText, err := code.addModule(source)
 		if err != nil {
@@ -158,15 +170,15 @@ func (m *module) getFunctionName(index int) string { return m.name + ":" + m.fun
 // GetDefinition returns the tables of schema.ts.
 func (c *Code) GetDefinition() schema.Definition { return c.definition }
 
-// GetMinClusterVersion returns the cluster version from which every server can load the bundle.
+// GetMinClusterVersion returns the cluster version from which every server can load and run the bundle.
 func (c *Code) GetMinClusterVersion() clusterversion.Version {
 	if c.hasClockGranularity() {
-		return clusterversion.Expiry
+		return max(c.contextVersion, clusterversion.Expiry)
 	}
 	if c.format == compressedFormat {
-		return clusterversion.Versioned
+		return max(c.contextVersion, clusterversion.Versioned)
 	}
-	return clusterversion.Initial
+	return max(c.contextVersion, clusterversion.Initial)
 }
 
 // ListFunctions returns the name of each function as "module:export".

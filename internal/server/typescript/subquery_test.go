@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -81,4 +82,15 @@ func TestMutationWritesTheResultOfASubquery(t *testing.T) {
 		});`)
 	const fields = `"id":"a","depot":"d","rate":1.5`
 	require.JSONEq(t, `{`+fields+`,"extra":{`+fields+`,"extra":{"tags":["x"]}}}`, app.requireValue("app:save", "{}"))
+}
+
+func TestNewMethodsOfTheContextNeedAClusterVersion(t *testing.T) {
+	for handler, expected := range map[string]clusterversion.Version{
+		`({ db }) => db.get("loads", "a")`:  clusterversion.Initial,
+		`({ runQuery }) => runQuery("a:b")`: clusterversion.Versioned,
+		`(ctx) => ctx.isPast(1)`:            clusterversion.Expiry,
+	} {
+		app := newTestApp(t, `export const get = query(`+handler+`);`)
+		require.Equal(t, expected, app.program.(*program).code.GetMinClusterVersion(), handler)
+	}
 }
