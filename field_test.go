@@ -25,7 +25,7 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-var patchSeedCount = flag.Uint64("patch-seeds", 4, "number of seeds of TestPatchesEqualRuns")
+var patchSeedCount = flag.Uint64("patch-seeds", 4, "number of seeds of TestPatchesEqualRuns and TestPatchesThroughSubqueriesEqualRuns")
 
 type meter struct {
 	Site    string                 `json:"site"`
@@ -297,6 +297,13 @@ func changeRandomField(random *rand.Rand, row *meter) {
 	}
 }
 
+func (a *liveApp) writeRandomMeter(random *rand.Rand, rows []meter) {
+	index := random.IntN(len(rows))
+	rows[index].Site, rows[index].Number = meterSites[index/meterCount], readset.NewField(index%meterCount)
+	changeRandomField(random, &rows[index])
+	a.mutate(pickOne(random, []string{"meters:put", "meters:put", "meters:put", "meters:delete"}), rows[index])
+}
+
 // The scheduler compares each patch with a run.
 func TestPatchesEqualRuns(t *testing.T) {
 	for seed := range *patchSeedCount {
@@ -312,10 +319,7 @@ func TestPatchesEqualRuns(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			var rows [2 * meterCount]meter
 			for range writeCount {
-				index := random.IntN(len(rows))
-				rows[index].Site, rows[index].Number = meterSites[index/meterCount], readset.NewField(index%meterCount)
-				changeRandomField(random, &rows[index])
-				a.mutate(pickOne(random, []string{"meters:put", "meters:put", "meters:put", "meters:delete"}), rows[index])
+				a.writeRandomMeter(random, rows[:])
 				for _, getResult := range subscriptions[:random.IntN(queryCount)] { // the others may coalesce commits
 					getResult()
 				}

@@ -33,5 +33,5 @@ which the encoder copies as text. Go has `RawResult` for the same reason.
 
 ## Cost
 
-The reads of a subquery are not traced, so a change that would be patched runs the parent instead: 50 µs against 18 with Go. An unread subquery could be a hole of its parent; that is not built.
+The reads of a subquery were not traced at first, so a change that would be patched ran the parent instead: 50 µs against 18 with Go. [subquery-patches.md](subquery-patches.md) removed that cost.
 The table retains up to 64 MiB.

@@ -28,9 +28,21 @@ const (
 // from the middle of what remains of target, and recurses on both sides of the match. A misleading
 // match lengthens the delta but cannot make it wrong.
 func AppendDelta(buffer, base, target []byte) []byte {
+	return AppendEditDelta(buffer, base, target, []Edit{{BaseEnd: len(base), End: len(target)}})
+}
+
+// Edit replaces the bytes of a base from BaseStart to BaseEnd with the bytes of a target from Start to End.
+type Edit struct{ BaseStart, BaseEnd, Start, End int }
+
+// AppendEditDelta is AppendDelta for a target that differs from base only in edits, which are in order and start and end
+// at character boundaries.
+func AppendEditDelta(buffer, base, target []byte, edits []Edit) []byte {
 	encoder := deltaEncoder{base: base, target: target, searchBudget: searchBudgetFactor * len(base)}
 	encoder.alternativeBudget = encoder.searchBudget
-	buffer = encoder.appendSplices(append(buffer, '['), textRange{0, len(base)}, textRange{0, len(target)})
+	buffer = append(buffer, '[')
+	for _, edit := range edits {
+		buffer = encoder.appendSplices(buffer, textRange{edit.BaseStart, edit.BaseEnd}, textRange{edit.Start, edit.End})
+	}
 	return append(bytes.TrimSuffix(buffer, []byte(",")), ']')
 }
 

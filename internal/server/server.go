@@ -62,7 +62,7 @@ type Config struct {
 	PublicFiles       fs.FS // served at the paths that are no endpoint, or nil
 	CacheBytes        int   // 0 selects the cache's default
 	ClientMemoryBytes int   // 0 selects budget.DefaultLimitBytes
-	RunMemoryBytes    int   // see cache.Config
+	RunMemoryBytes    int   // see cache.Config; it includes scheduler.Config.SubqueryTableBytes
 	// HeartbeatInterval is as in gateway.Config.
 	HeartbeatInterval time.Duration
 	// PatchCheckInterval is as in scheduler.Config.
@@ -123,7 +123,9 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	metrics := prometheus.NewRegistry()
 	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
 	registerAdmissionGauges(metrics, s.pool)
-	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, RunMemoryBytes: config.RunMemoryBytes, Registerer: metrics, Logger: config.Logger})
+	runMemoryBytes := cmp.Or(config.RunMemoryBytes, cache.DefaultRunMemoryBytes)
+	subqueryTableBytes := min(runMemoryBytes/8, scheduler.MaxSubqueryTableBytes)
+	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, RunMemoryBytes: runMemoryBytes - subqueryTableBytes, Registerer: metrics, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
@@ -138,7 +140,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
-		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval,
+		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, SubqueryTableBytes: subqueryTableBytes,
 	})
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}

@@ -72,6 +72,23 @@ func (r ReadSet) IsNarrowingOf(wider ReadSet) bool {
 	return len(r) == len(wider)
 }
 
+// Subtract returns the spans of r that are not spans of other.
+func (r ReadSet) Subtract(other ReadSet) (remaining ReadSet) {
+	excluded := map[string]bool{}
+	for len(other) > 0 {
+		_, rest := other.SplitFirst()
+		excluded[string(other[:len(other)-len(rest)])], other = true, rest
+	}
+	for len(r) > 0 {
+		span, rest := r.SplitFirst()
+		if !excluded[string(r[:len(r)-len(rest)])] {
+			remaining = remaining.appendSpan(span)
+		}
+		r = rest
+	}
+	return remaining
+}
+
 // SkipResolved returns the read set from its first span whose frontier is below timestamp. The
 // result is empty if there is none.
 func (r ReadSet) SkipResolved(frontier kv.Frontier, timestamp kv.Timestamp) ReadSet {

@@ -3,7 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unicode/utf8"
@@ -52,31 +52,51 @@ type cachedDelta struct {
 
 func getEncodedValue(result *scheduler.Result) *encodedValue {
 	if result.Encoding.Load() == nil {
-		value := &encodedValue{id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isLowPriority: result.IsLowPriority}
-		value.memory.ByteCount = valueBytes + result.GetRetainedBytes()
-		if len(value.text) > 0 && &value.text[0] != &result.Value[0] {
-			value.memory.ByteCount += cap(value.text)
-		}
-		result.Encoding.CompareAndSwap(nil, value)
+		result.Encoding.CompareAndSwap(nil, newEncodedValue(result, normalizeValue(result.Value)))
 	}
 	return result.Encoding.Load().(*encodedValue)
+}
+
+func newEncodedValue(result *scheduler.Result, text []byte) *encodedValue {
+	value := &encodedValue{id: lastValueID.Add(1), text: text, thrown: result.Thrown, isLowPriority: result.IsLowPriority}
+	value.memory.ByteCount = valueBytes + result.GetRetainedBytes()
+	if !value.isTextOf(result) {
+		value.memory.ByteCount += cap(text)
+	}
+	return value
+}
+
+// isTextOf reports whether the value of result has needed no normalization.
+func (v *encodedValue) isTextOf(result *scheduler.Result) bool {
+	return len(v.text) == 0 || &v.text[0] == &result.Value[0]
+}
+
+// EncodePatch implements scheduler.PatchEncoder. It reads only the edited parts of both texts.
+func (v *encodedValue) EncodePatch(base, patched *scheduler.Result, edits []protocol.Edit) {
+	if !v.isTextOf(base) || slices.ContainsFunc(edits, func(edit protocol.Edit) bool { return !isNormalized(patched.Value[edit.Start:edit.End]) }) {
+		return
+	}
+	value := newEncodedValue(patched, patched.Value)
+	value.memory.ByteCount += len(value.addDelta(v, edits))
+	patched.Encoding.Store(value)
+}
+
+func isNormalized(text []byte) bool {
+	return utf8.Valid(text) && bytes.IndexByte(text, '\n') < 0 && bytes.IndexByte(text, '\r') < 0 && bytes.IndexByte(text, '\t') < 0
 }
 
 // normalizeValue returns JSON without control characters or invalid UTF-8: a newline would divide
 // a line, and invalid UTF-8 makes a browser close the socket. Only a Go function that returns raw
 // JSON can produce them.
 func normalizeValue(text []byte) []byte {
-	if !utf8.Valid(text) {
-		text = []byte(strings.ToValidUTF8(string(text), "\uFFFD"))
+	if isNormalized(text) {
+		return text
 	}
-	if bytes.IndexByte(text, '\n') >= 0 || bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\t') >= 0 {
-		var compact bytes.Buffer
-		if err := json.Compact(&compact, text); err != nil {
-			panic("function returned invalid JSON: " + err.Error())
-		}
-		return compact.Bytes()
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, bytes.ToValidUTF8(text, []byte("\uFFFD"))); err != nil {
+		panic("function returned invalid JSON: " + err.Error())
 	}
-	return text
+	return compact.Bytes()
 }
 
 // estimateGroupBytes returns the length of a group's value, apart from the escaping of errors.
@@ -124,11 +144,16 @@ func (v *encodedValue) getDelta(base *encodedValue) []byte {
 	if delta := v.findDelta(base); delta != nil {
 		return delta.splices
 	}
-	delta := &cachedDelta{baseID: base.id, length: 1}
 	memory.PrefetchSlice(base.text, maxPrefetchedBytes)
 	memory.PrefetchSlice(v.text, maxPrefetchedBytes)
+	return v.addDelta(base, []protocol.Edit{{BaseEnd: len(base.text), End: len(v.text)}})
+}
+
+// addDelta is getDelta for a base that differs only in edits. It requires v.mutex once v is shared.
+func (v *encodedValue) addDelta(base *encodedValue, edits []protocol.Edit) []byte {
+	delta := &cachedDelta{baseID: base.id, length: 1}
 	scratch := getBuffer()
-	if *scratch = protocol.AppendDelta(*scratch, base.text, v.text); len(*scratch) < len(v.text)*7/8 {
+	if *scratch = protocol.AppendEditDelta(*scratch, base.text, v.text, edits); len(*scratch) < len(v.text)*7/8 {
 		delta.splices = bytes.Clone(*scratch)
 	}
 	putBuffer(scratch)

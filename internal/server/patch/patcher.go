@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -36,9 +37,12 @@ type Request struct {
 	From, To kv.Timestamp
 	// ChangedKeys contains each key of ReadSet that was written above From and at or below To.
 	ChangedKeys KeyFilter
-	ReadSet     iter.Seq[kv.Span]
-	Trace       Trace
-	Result      []byte
+	// ReadSet has one arbitrary span in place of the spans of each call in Subqueries.
+	ReadSet iter.Seq[kv.Span]
+	// Subqueries has an element for each call of Recorder.AddSubquery.
+	Subqueries []SubqueryChange
+	Trace      Trace // if it is empty, every read must be unchanged
+	Result     []byte
 }
 
 // Obstacle is a column that a function has looked at, and that has changed. Its zero value stands for any other reason for a run.
@@ -53,6 +57,8 @@ type Patcher struct {
 	Trace Trace
 	// ValidUntil is the first expiry among the rows that the last Apply has compared, or 0.
 	ValidUntil kv.Timestamp
+	// Edits, in order, are where that result may differ from Request.Result.
+	Edits []protocol.Edit
 	// Obstacle is why the last Apply has failed.
 	Obstacle Obstacle
 
@@ -68,6 +74,7 @@ type Patcher struct {
 type change struct {
 	rowIndex, columnID uint32
 	before, after      value.Value
+	isVerbatim         bool // after.Text is the JSON of a part of a Subresult
 }
 
 // tracedRead is a read in a Trace. The zero value is an untraced read.
@@ -99,6 +106,10 @@ func (p *Patcher) Apply(request *Request) (result []byte, isPatched bool) {
 		p.pairs, p.changes = p.pairs[:0], p.changes[:0]
 	}()
 	p.Obstacle, p.ValidUntil = Obstacle{}, 0
+	if len(request.Trace) == 0 {
+		p.Trace, p.Edits = p.Trace[:0], p.Edits[:0]
+		return request.Result, p.findChanges(request, nil)
+	}
 	holesOffset := binary.LittleEndian.Uint32(request.Trace)
 	if !p.findChanges(request, reader(request.Trace[4:holesOffset])) {
 		return nil, false
@@ -107,7 +118,10 @@ func (p *Patcher) Apply(request *Request) (result []byte, isPatched bool) {
 }
 
 func (p *Patcher) findChanges(request *Request, reads reader) bool {
-	skipCount, rowCount := int(reads.readNumber()), 0
+	skipCount, rowCount, calls := -1, 0, request.Subqueries
+	if len(reads) > 0 {
+		skipCount = int(reads.readNumber())
+	}
 	for span := range request.ReadSet {
 		var traced tracedRead
 		if skipCount == 0 {
@@ -122,7 +136,12 @@ func (p *Patcher) findChanges(request *Request, reads reader) bool {
 			}
 		}
 		skipCount--
-		if request.ChangedKeys.mayOverlap(span) && !p.compareRead(request, span, traced) {
+		if traced.flags&isSubquery != 0 {
+			if !p.compareSubresults(calls[0], traced) {
+				return false
+			}
+			calls = calls[1:]
+		} else if request.ChangedKeys.mayOverlap(span) && !p.compareRead(request, span, traced) {
 			return false
 		}
 	}
@@ -204,7 +223,7 @@ func (p *Patcher) compareRows(beforeRow value.Row, pair kv.Pair, rowIndex int, l
 			p.Obstacle = Obstacle{pair.Key, columnID}
 			return false
 		default:
-			p.changes = append(p.changes, change{uint32(rowIndex), uint32(columnID), before, after})
+			p.changes = append(p.changes, change{rowIndex: uint32(rowIndex), columnID: uint32(columnID), before: before, after: after})
 		}
 	}
 	return beforeOffset == len(beforeRow) && afterOffset == len(afterRow)
@@ -214,7 +233,7 @@ func (p *Patcher) compareRows(beforeRow value.Row, pair kv.Pair, rowIndex int, l
 func (p *Patcher) fillHoles(request *Request, holesOffset int) ([]byte, bool) {
 	text, trace := request.Result, request.Trace
 	result, copiedOffset, copiedTraceOffset := p.result[:0], 0, 0
-	p.Trace = p.Trace[:0]
+	p.Trace, p.Edits = p.Trace[:0], p.Edits[:0]
 	end := 0
 	for holes := reader(trace[holesOffset:]); len(holes) > 0 && len(p.changes) > 0; {
 		traceOffset := len(trace) - len(holes)
@@ -227,15 +246,13 @@ func (p *Patcher) fillHoles(request *Request, holesOffset int) ([]byte, bool) {
 		}
 		result = append(result, text[copiedOffset:start]...)
 		newStart := len(result)
-		// A runtime may write an array or an object differently from its stored text.
-		result = changed.before.AppendJSON(result)
-		if changed.before.Kind == value.Composite || !bytes.Equal(result[newStart:], text[start:end]) {
+		var isFilled bool
+		result, isFilled = changed.appendAfter(result, text[start:end])
+		copiedOffset = end
+		if !isFilled || len(result)+len(text)-end > MaxBytes {
 			return nil, false
 		}
-		result, copiedOffset = changed.after.AppendJSON(result[:newStart]), end
-		if len(result)+len(text)-end > MaxBytes {
-			return nil, false
-		}
+		p.Edits = append(p.Edits, protocol.Edit{BaseStart: start, BaseEnd: end, Start: newStart, End: len(result)})
 		p.Trace = append(p.Trace, trace[copiedTraceOffset:traceOffset]...)
 		p.Trace = hole{uint32(gap), uint32(int(gap) + len(result) - newStart), rowIndex, columnID}.appendTo(p.Trace, 0)
 		copiedTraceOffset = len(trace) - len(holes)
@@ -248,6 +265,19 @@ func (p *Patcher) fillHoles(request *Request, holesOffset int) ([]byte, bool) {
 		p.result = result
 	}
 	return slices.Concat(result, text[copiedOffset:]), true
+}
+
+// appendAfter appends the new text of a hole, or reports false if that needs a run.
+func (c *change) appendAfter(dst, oldText []byte) ([]byte, bool) {
+	if c.isVerbatim {
+		return append(dst, c.after.Text...), true
+	}
+	// A runtime may write an array or an object differently from its stored text.
+	withBefore := c.before.AppendJSON(dst)
+	if c.before.Kind == value.Composite || !bytes.Equal(withBefore[len(dst):], oldText) {
+		return nil, false
+	}
+	return c.after.AppendJSON(withBefore[:len(dst)]), true
 }
 
 func (p *Patcher) findChange(rowIndex, columnID uint32) *change {

@@ -32,7 +32,7 @@ const AllColumns = ^Columns(0)
 // NewColumns returns the set of one column.
 func NewColumns(columnID int) Columns { return 1 << min(columnID, 63) }
 
-// ScanFlags describes how a run has read a range of a primary index.
+// ScanFlags describes how a run has read a range of a primary index, or the result of a subquery.
 type ScanFlags uint8
 
 // The flags of a scan.
@@ -43,8 +43,13 @@ const (
 	// KeysUnused means that the run depends on the keys of the rows only through their columns: neither a cursor nor a
 	// later scan starts at such a key. Other rows may then take their positions.
 	KeysUnused
+	// isSubquery marks the call of a subquery, whose spans count as one.
+	isSubquery
 	flagBitCount = iota
 )
+
+// Whole is the only flag that Recorder.TraceSubresult takes. It shares the bit of a flag of scans.
+const Whole = Reverse
 
 // Trace is the encoded record of one run. It has no pointers. Its numbers after the first are varints:
 //
@@ -67,6 +72,10 @@ type Recorder struct {
 	reads      []read
 	lookedAt   []Columns // by row index, which is the RowID less 1
 	holes      []hole
+	// skippedSpanCount is the number of spans in the snapshot that have no index in the trace: those of the callers of a
+	// subquery, and all but one for each call.
+	skippedSpanCount int
+	subresult        *Subresult // of the last read, until TraceSubresult
 }
 
 type read struct {
@@ -79,10 +88,14 @@ type hole struct{ start, end, rowIndex, columnID uint32 }
 // Begin starts the record of a run.
 func (r *Recorder) Begin(snapshot SpanCounter) {
 	r.snapshot, r.isComplete, r.reads, r.lookedAt, r.holes = snapshot, false, r.reads[:0], r.lookedAt[:0], r.holes[:0]
+	r.skippedSpanCount = snapshot.CountSpans()
 }
 
 // End makes every Origin of the run inert.
-func (r *Recorder) End() { r.runNumber.Add(1) }
+func (r *Recorder) End() {
+	r.runNumber.Add(1)
+	r.subresult = nil
+}
 
 // AddRead describes the last span of the read set, from which the run got rowCount rows, at least 1. The rows have
 // consecutive ids from the returned id on, unless that is 0.
@@ -90,10 +103,33 @@ func (r *Recorder) AddRead(rowCount int, flags ScanFlags) RowID {
 	if r == nil || len(r.lookedAt)+rowCount > maxRowCount {
 		return 0
 	}
-	first := RowID(len(r.lookedAt) + 1)
-	r.reads = append(r.reads, read{r.snapshot.CountSpans() - 1, rowCount, flags})
-	r.lookedAt = append(r.lookedAt, make([]Columns, rowCount)...)
+	r.reads, r.subresult = append(r.reads, read{r.getLastSpanIndex(), rowCount, flags}), nil
+	return r.addRows(rowCount)
+}
+
+func (r *Recorder) getLastSpanIndex() int { return r.snapshot.CountSpans() - r.skippedSpanCount - 1 }
+
+func (r *Recorder) addRows(count int) (first RowID) {
+	first = RowID(len(r.lookedAt) + 1)
+	r.lookedAt = append(r.lookedAt, make([]Columns, count)...)
 	return first
+}
+
+// AddSubquery describes the last spanCount spans of the read set, which a subquery has read to return result. The function
+// counts as having looked at all of result, unless TraceSubresult follows.
+func (r *Recorder) AddSubquery(result *Subresult, spanCount int) {
+	r.skippedSpanCount += spanCount - 1
+	r.reads, r.subresult = append(r.reads, read{r.getLastSpanIndex(), 0, isSubquery}), result
+}
+
+// TraceSubresult is AddRead for the result that a subquery has just returned, which has rowCount rows.
+func (r *Recorder) TraceSubresult(result *Subresult, rowCount int, flags ScanFlags) RowID {
+	if r == nil || r.subresult != result || len(r.lookedAt)+rowCount > maxRowCount {
+		return 0
+	}
+	last := &r.reads[len(r.reads)-1]
+	last.rowCount, last.flags, r.subresult = rowCount, isSubquery|flags, nil
+	return r.addRows(rowCount)
 }
 
 // MarkKeys withdraws KeysUnused from the scan that returned row.

@@ -497,11 +497,11 @@ func TestWritesThatInvalidateVeryManyQueriesCoalesce(t *testing.T) {
 			f.write("hot", strconv.Itoa(index))
 			sleepFor(period / 10)
 		}
-		sleepFor(period)
+		sleepFor(largeCount*intervalPerQuery + period)
 		for _, r := range herd {
 			events := r.getEvents()
 			require.Equal(t, "29", events[len(events)-1])
-			require.LessOrEqual(t, len(events), 2+2*3+2, "two processors make six passes during the writes")
+			require.LessOrEqual(t, len(events), 2+2, "the writes last for less than two intervals")
 		}
 	})
 }

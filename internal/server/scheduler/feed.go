@@ -76,9 +76,10 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 		l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids))
 		l.markCount += len(l.markedIDs)
 		// All readers of the key count, or else those that did not read an earlier key of the commit would overtake the others.
-		class := batch.ChooseUpdateClass(max(l.markCount, len(ids)))
+		herdSize := max(l.markCount, len(ids))
+		class := batch.ChooseUpdateClass(herdSize)
 		if class.IsHerd() && len(l.markedIDs) > 0 {
-			l.scheduleHerd(class, change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
+			l.scheduleHerd(herdSize, change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
 			continue
 		}
 		for _, id := range l.markedIDs {

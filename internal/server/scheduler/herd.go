@@ -3,76 +3,134 @@ package scheduler
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/memory"
 )
 
-// scheduleChunkSize is the number of queries that a pass schedules at a time.
-const scheduleChunkSize = 512
+const (
+	// scheduleChunkSize is the number of queries that a pass schedules while it holds Scheduler.mutex.
+	scheduleChunkSize = 512
+	// patchBatchSize is the number of queries that one job patches, in about 300 µs.
+	patchBatchSize = 32
 
-// herdPass schedules the marked queries of the herds of one class, so that the feed's task touches only their cells.
-// Scheduler.mutex guards it.
+	// A herd refreshes a query at most once in intervalPerQuery for each query of the herd, which is about the time of a run and
+	// its push. Repeated writes thus keep about one processor busy, and not all. maxPassInterval leaves over half of staleDelay
+	// to the refreshes. journal/herd-passes.md has the measurements.
+	intervalPerQuery = 100 * time.Microsecond
+	maxPassInterval  = 600 * time.Millisecond
+	// lateIntervalDivisor shortens the interval of a query that is still queued from the last pass. Its herd needs the whole
+	// interval for the refreshes, so waiting would add to its delay and leave no processor idle.
+	lateIntervalDivisor = 8
+)
+
+// herdPass schedules marked queries of a herd, so that the feed's task touches only their cells. It is no job of the pool:
+// monitorStaleness does not see a query until it is scheduled.
 type herdPass struct {
-	deferred, spare []*query
-	isRunning       bool
+	scheduler *Scheduler
+	class     batch.Class
+	interval  time.Duration // between two refreshes of one query
+	queries   []*query
 }
 
-// scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains neither the key nor ids.
-func (s *Scheduler) scheduleHerd(class batch.Class, marked change, ids []uint32) {
-	pass := s.herdPasses[class]
-	if pass == nil {
-		pass = &herdPass{}
-		s.herdPasses[class] = pass
-	}
+// scheduleHerd has passes schedule the marked queries of a herd of herdSize. It requires s.mutex, and retains neither the key nor ids.
+func (s *Scheduler) scheduleHerd(herdSize int, marked change, ids []uint32) {
+	var due, throttled []*query
+	var delay time.Duration // of throttled
+	now := s.host.Now()
 	marked.key = bytes.Clone(marked.key)
 	for _, id := range ids {
 		switch cell := s.cells.getCell(id); {
+		case cell.firstDeferred == nil && cell.nextPassTime <= now:
+			cell.firstDeferred, cell.lastDeferred = &marked, &marked
+			due = append(due, s.queries[id])
 		case cell.firstDeferred == nil:
 			cell.firstDeferred, cell.lastDeferred = &marked, &marked
-			pass.deferred = append(pass.deferred, s.queries[id])
+			throttled, delay = append(throttled, s.queries[id]), max(delay, cell.nextPassTime-now)
 		case marked.stamp.Timestamp < cell.firstDeferred.stamp.Timestamp:
 			cell.firstDeferred = &marked
 		case marked.stamp.Timestamp > cell.lastDeferred.stamp.Timestamp:
 			cell.lastDeferred = &marked
 		}
 	}
-	if !pass.isRunning {
-		pass.isRunning = true
-		s.host.Go(func() { s.runPass(pass, class) })
+	class, interval := batch.ChooseUpdateClass(herdSize), min(time.Duration(herdSize)*intervalPerQuery, maxPassInterval)
+	if len(due) > 0 {
+		s.host.Go(herdPass{s, class, interval, due}.run)
+	}
+	if len(throttled) > 0 {
+		s.host.AfterFunc(delay, herdPass{s, class, interval, throttled}.run)
 	}
 }
 
-// runPass is no job of the pool: monitorStaleness does not see a query until it is scheduled.
-func (s *Scheduler) runPass(pass *herdPass, class batch.Class) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for len(pass.deferred) > 0 {
-		queries := pass.deferred
-		pass.deferred, pass.spare = pass.spare, queries[:0]
-		for chunk := range slices.Chunk(queries, scheduleChunkSize) {
-			for _, q := range chunk {
-				s.scheduleDeferredChanges(q, class)
+func (p herdPass) run() {
+	const prefetchDistance = 4
+	s, startTime := p.scheduler, p.scheduler.host.Now()
+	for chunk := range slices.Chunk(p.queries, scheduleChunkSize) {
+		patchable := patchBatch(chunk[:0])
+		s.mutex.Lock()
+		for index, q := range chunk {
+			memory.Prefetch(chunk[min(index+prefetchDistance, len(chunk)-1)])
+			if p.scheduleQuery(q, startTime) {
+				patchable = append(patchable, q)
 			}
-			s.mutex.Unlock()
-			clear(chunk)
-			s.mutex.Lock()
+		}
+		s.mutex.Unlock()
+		for job := range slices.Chunk(patchable, patchBatchSize) {
+			s.pool.AddTo(batch.Route{Class: p.class, Cause: &s.patches}, job)
 		}
 	}
-	pass.isRunning = false
 }
 
-// scheduleDeferredChanges requires s.mutex.
-func (s *Scheduler) scheduleDeferredChanges(q *query, class batch.Class) {
+// scheduleQuery reports whether the caller has to queue q in a patchBatch. It requires Scheduler.mutex.
+func (p herdPass) scheduleQuery(q *query, startTime time.Duration) bool {
 	if q.isRemoved.Load() {
-		return // its cell may have passed to another query
+		return false // its cell may have passed to another query
 	}
 	first, last := *q.cell.firstDeferred, *q.cell.lastDeferred
 	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	s.scheduleChange(q, first, class)
+	isNew := q.recordChange(first)
 	if last.stamp != first.stamp {
 		last.firstTimestamp = first.stamp.Timestamp + 1
-		s.scheduleChange(q, last, class)
+		isNew = q.recordChange(last)
+	}
+	if !isNew {
+		return false
+	}
+	q.cell.nextPassTime = startTime + p.interval
+	if q.state != idle && !q.isServed {
+		q.cell.nextPassTime = startTime + p.interval/lateIntervalDivisor
+	}
+	if q.state != idle || len(q.trace) == 0 {
+		p.scheduler.raiseTarget(q, last.stamp, p.class)
+		return false
+	}
+	q.cell.isPending.Store(true)
+	return q.raiseTarget(last.stamp, p.class, startTime)
+}
+
+// patchBatch is one job for several queued queries, since the pool's lock costs more than a patch when many workers
+// contend for it. A patch runs no code of the app and does not block, so it is charged to no caller.
+type patchBatch []*query
+
+// RunJob implements batch.Job. After a patch has failed, the other queries probably need runs too, and get jobs of their own.
+func (b patchBatch) RunJob(owner *batch.Worker) {
+	s := b[0].scheduler
+	w, isPatching := s.getWorker(owner), true
+	for index, q := range b {
+		if index+1 < len(b) {
+			memory.Prefetch(b[index+1])
+		}
+		if isPatching {
+			isPatching = s.refreshQuery(q, w, false)
+			continue
+		}
+		q.mutex.Lock()
+		if q.state == queued {
+			s.enqueueQuery(q)
+		}
+		q.mutex.Unlock()
 	}
 }

@@ -151,3 +151,57 @@ func TestHerdOfCostlyCallersIsInTimeBesideOtherHotRows(t *testing.T) {
 	load.queriesPerCaller = 200
 	require.Less(t, slices.Max(load.measureDelays(t)), pushDeadline)
 }
+
+// The re-runs take no time, so only the interval keeps the herd from running for each write.
+func TestRepeatedWritesRefreshAHerdOnceInItsInterval(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const queryCount, writeCount, gap = 1000, 100, 10 * time.Millisecond
+		const interval = queryCount * intervalPerQuery
+		f.program["rows"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			own, _ := call.Snapshot.Get(parseKey(call)) // the snapshot keeps the error
+			hot, err := call.Snapshot.Get([]byte("hot"))
+			return function.Outcome{Value: slices.Concat(own, hot)}, err
+		}}
+		var herd []*recorder
+		for index := range queryCount {
+			herd = append(herd, f.subscribe(newRequest("rows", strconv.Itoa(index))))
+		}
+		f.write("hot", "a")
+		herd[1].requireEvents("", "a")
+		f.write("hot", "b")
+		f.write("0", "own ")
+		herd[0].requireEvents("", "a", "own b") // a commit outside the herd does not wait
+		sleepFor(interval - 1)
+		herd[1].requireEvents("", "a")
+		sleepFor(1)
+		herd[1].requireEvents("", "a", "b")
+
+		var last kv.Timestamp
+		for index := range writeCount {
+			last = f.write("hot", strconv.Itoa(index))
+			sleepFor(gap)
+		}
+		sleepFor(interval)
+		for _, r := range herd[1:] {
+			require.GreaterOrEqual(t, r.getLabel(), last)
+			require.InDelta(t, 3+int(writeCount*gap/interval), len(r.getEvents()), 1)
+		}
+	})
+}
+
+func TestHerdDoesNotWaitForTheIntervalOfAnother(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		var herd []*recorder
+		for index := range 2 * batch.MinHerdSize {
+			f.commit(strconv.Itoa(index), "->row"+strconv.Itoa(index%2))
+			herd = append(herd, f.subscribe(newRequest("get", strconv.Itoa(index))))
+		}
+		f.write("row0", "1")
+		f.write("row1", "1")
+		for _, r := range herd {
+			r.requireEvents("", "1")
+		}
+	})
+}

@@ -3,11 +3,13 @@ package scheduler
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/patch"
 )
@@ -39,29 +41,92 @@ func (c *queryCell) clearKeys(label kv.Timestamp) {
 	}
 }
 
-// patchResult returns the result at r.stamp if the trace of the previous result gives it, and leaves its trace in w.patcher.
+// tracedRun is what a patch needs to know of the run of a query or a subquery, apart from its result.
+type tracedRun struct {
+	readSet    cache.ReadSet
+	trace      patch.Trace
+	calls      []subqueryCall // empty if trace is
+	validUntil kv.Timestamp
+}
+
+// patchedRun is a tracedRun and its result.
+type patchedRun struct {
+	text []byte
+	tracedRun
+}
+
+// listSpans implements patch.Request.ReadSet.
+func (t *tracedRun) listSpans(yield func(kv.Span) bool) {
+	for rest, calls := t.readSet, t.calls; len(rest) > 0 || len(calls) > 0; {
+		var span kv.Span
+		if len(calls) > 0 && calls[0].offset == len(t.readSet)-len(rest) {
+			rest, calls = rest[len(calls[0].readSet):], calls[1:]
+		} else {
+			span, rest = rest.SplitFirst()
+		}
+		if !yield(span) {
+			return
+		}
+	}
+}
+
+// replaceCalls takes calls with new outcomes and the offsets of t.calls, and corrects the offsets.
+func (t *tracedRun) replaceCalls(calls []subqueryCall) {
+	if !slices.EqualFunc(t.calls, calls, func(a, b subqueryCall) bool { return bytes.Equal(a.readSet, b.readSet) }) {
+		readSet, copiedOffset := make(cache.ReadSet, 0, len(t.readSet)), 0
+		for index, previous := range t.calls {
+			readSet = append(readSet, t.readSet[copiedOffset:previous.offset]...)
+			calls[index].offset, copiedOffset = len(readSet), previous.offset+len(previous.readSet)
+			readSet = append(readSet, calls[index].readSet...)
+		}
+		t.readSet = append(readSet, t.readSet[copiedOffset:]...)
+	}
+	t.calls = calls
+}
+
+// patchResult returns the run at r.stamp if the trace of the previous result gives it, and leaves its edits in w.patcher.
 // Commits are marked before their frontier is published, so the changed keys are complete once r.isResolved.
-func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (result []byte, isPatched bool) {
-	q, label := r.query, r.previous.label
-	if len(q.trace) == 0 || !r.isResolved || functionVersion != r.functionVersion || label.CatalogVersion != r.stamp.CatalogVersion {
-		return nil, false
+func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (_ patchedRun, isPatched bool) {
+	q := r.query
+	if len(q.trace) == 0 || !r.isResolved || functionVersion != r.functionVersion || r.previous.label.CatalogVersion != r.stamp.CatalogVersion {
+		return patchedRun{}, false
 	}
-	if isOutdatedAt(r.validUntil, r.stamp.Timestamp) {
-		return nil, false
+	mismatched := q.profile.mismatchedVersion.Load()
+	if isOutdatedAt(r.validUntil, r.stamp.Timestamp) || mismatched != nil && *mismatched == functionVersion {
+		return patchedRun{}, false
 	}
-	if mismatched := q.profile.mismatchedVersion.Load(); mismatched != nil && *mismatched == functionVersion {
-		return nil, false
-	}
-	changedKeys := patch.KeyFilter(q.cell.changedKeys.Load())
+	r.changedKeys = patch.KeyFilter(q.cell.changedKeys.Load())
 	if q.isRemoved.Load() {
-		return nil, false // its cell may have passed to another query
+		return patchedRun{}, false // its cell may have passed to another query
 	}
-	result, isPatched = w.patcher.Apply(&patch.Request{
-		History: s.cache, From: label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: changedKeys,
-		ReadSet: r.readSet.Spans(), Trace: q.trace, Result: r.previous.result.Value,
+	run := patchedRun{r.previous.result.Value, tracedRun{r.readSet, q.trace, q.calls, r.validUntil}}
+	w.patcher.Obstacle = patch.Obstacle{}
+	if !s.patchRun(r, w, &run) {
+		q.profile.recordObstacle(w.patcher.Obstacle)
+		return patchedRun{}, false
+	}
+	return run, true
+}
+
+// patchRun advances run from the label of r to r.stamp, or reports false if that needs the function. The new trace shares the
+// memory of w.patcher.
+func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
+	calls, changes := slices.Clone(run.calls), make([]patch.SubqueryChange, len(run.calls))
+	for index, previous := range run.calls {
+		next := s.refreshSubquery(r, w, previous.subqueryOutcome)
+		if next == nil {
+			return false
+		}
+		calls[index].subqueryOutcome, changes[index] = next, patch.SubqueryChange{Before: previous.result, After: next.result}
+		run.validUntil = chooseEarlier(run.validUntil, next.validUntil)
+	}
+	text, isPatched := w.patcher.Apply(&patch.Request{
+		History: s.cache, From: r.previous.label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: r.changedKeys,
+		ReadSet: run.listSpans, Subqueries: changes, Trace: run.trace, Result: run.text,
 	})
-	q.profile.recordObstacle(w.patcher.Obstacle)
-	return result, isPatched
+	run.text, run.trace, run.validUntil = text, w.patcher.Trace, chooseEarlier(run.validUntil, w.patcher.ValidUntil)
+	run.replaceCalls(calls)
+	return isPatched && run.getTraceBytes() <= patch.MaxBytes
 }
 
 // recordObstacle samples, since all workers share the profile.
@@ -80,9 +145,9 @@ func (s *Scheduler) countPatch(q *query) (needsCheck bool) {
 
 // checkPatch reports whether the run in w.snapshot agrees with the patched result. Otherwise it turns patching off for the
 // function, and runs its queries again.
-func (s *Scheduler) checkPatch(r *refresh, w *worker, patched []byte, outcome *function.Outcome) bool {
+func (s *Scheduler) checkPatch(r *refresh, w *worker, patched *patchedRun, outcome *function.Outcome) bool {
 	s.metrics.patchChecks.Inc()
-	if bytes.Equal(patched, outcome.Value) && w.snapshot.GetReadSet().IsNarrowingOf(r.readSet) {
+	if bytes.Equal(patched.text, outcome.Value) && w.snapshot.GetReadSet().IsNarrowingOf(patched.readSet) {
 		return true
 	}
 	mismatched := r.query.profile
@@ -116,18 +181,29 @@ func (s *Scheduler) rerunQueries(mismatched *profile) {
 	}
 }
 
-// publishPatch keeps the read set and the members, which a patch does not change.
-func (s *Scheduler) publishPatch(r *refresh, w *worker, patched []byte) {
+// publishPatch keeps the members. Only a new outcome of a subquery changes the read set.
+func (s *Scheduler) publishPatch(r *refresh, w *worker, patched *patchedRun) {
 	q, previous := r.query, r.previous.result
 	labeled := labeledResult{previous, r.stamp.Timestamp, r.stamp, r.pendingSince, r.firstChangedAt}
-	if !bytes.Equal(patched, previous.Value) {
-		labeled.result = &Result{Value: patched, IsLowPriority: r.isLowPriority(), readSetBytes: previous.readSetBytes, traceBytes: previous.traceBytes}
+	if len(w.patcher.Edits) > 0 && !bytes.Equal(patched.text, previous.Value) || previous.isOutgrown(&patched.tracedRun) {
+		labeled.result = r.newResult(patched.text, nil, &patched.tracedRun)
+		if encoder, isEncoder := previous.Encoding.Load().(PatchEncoder); isEncoder {
+			encoder.EncodePatch(previous, labeled.result, w.patcher.Edits)
+		}
 	}
-	q.trace = append(q.trace[:0], w.patcher.Trace...)
+	var pending *registration
+	if !bytes.Equal(patched.readSet, r.readSet) && r.adoptReadSet(patched.readSet, labeled.result != previous) {
+		pending = s.registrar.newRegistration(q, r.stamp, r.readSet, nil)
+		for index, call := range patched.calls {
+			pending.added = append(pending.added, call.getAddedSpans(q.calls[index].readSet)...)
+		}
+	}
+	q.trace, q.calls = append(q.trace[:0], patched.trace...), patched.calls
 	q.mutex.Lock()
 	recipients := s.setResult(q, labeled, true)
-	s.setValidity(q, chooseEarlier(r.validUntil, w.patcher.ValidUntil))
+	q.readSet, q.isIndexWider = r.readSet, r.isIndexWider
+	s.setValidity(q, patched.validUntil)
 	q.mutex.Unlock()
 	s.metrics.rerunSeconds.Observe((s.host.Now() - r.pendingSince).Seconds())
-	s.fanOut(q, recipients, labeled, nil)
+	s.fanOut(q, recipients, labeled, pending)
 }

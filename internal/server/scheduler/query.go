@@ -30,8 +30,10 @@ type queryCell struct {
 	// isPending is false only if the query is idle and owes its members no label.
 	isPending atomic.Bool
 	// The oldest and the newest change that await the pass of a herd, or nil. A query is in one pass at a time, however many
-	// writes and herds mark it. Scheduler.mutex guards both.
+	// writes and herds mark it. Scheduler.mutex guards both, and nextPassTime.
 	firstDeferred, lastDeferred *change
+	// nextPassTime is the earliest time at which a herd schedules the query again.
+	nextPassTime time.Duration
 }
 
 type queryCells []*[cellPageSize]queryCell
@@ -46,6 +48,7 @@ func (c *queryCells) resetCell(id uint32) *queryCell {
 	cell.changedAt.Store(0)
 	cell.settledLabel.Store(0)
 	cell.changedKeys.Store(0)
+	cell.nextPassTime = 0
 	return cell
 }
 
@@ -57,8 +60,10 @@ type query struct {
 	isRemoved atomic.Bool
 	cell      *queryCell // passes to another query once this one is removed
 
-	// trace describes the current result, or is empty. It belongs to the refresh in progress.
-	trace patch.Trace
+	// The next three fields belong to the refresh in progress. trace and calls describe the current result, or are empty.
+	trace      patch.Trace
+	calls      []subqueryCall
+	isCheckDue bool // a run has to check the next patch
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -87,6 +92,7 @@ func (q *query) getLabel() kv.Timestamp {
 func (q *query) prefetchInputs() {
 	memory.PrefetchSlice(q.readSet, maxPrefetchBytes)
 	memory.PrefetchSlice(q.trace, maxPrefetchBytes)
+	memory.PrefetchSlice(q.calls, 1)
 	memory.PrefetchSlice(q.arguments, maxPrefetchBytes)
 	memory.Prefetch(q.current.result)
 	memory.Prefetch(q.caller)

@@ -30,6 +30,7 @@ type refresh struct {
 	pendingSince    time.Duration
 	firstChangedAt  kv.Timestamp
 	validUntil      kv.Timestamp
+	changedKeys     patch.KeyFilter // set by patchResult
 	functionVersion uint64
 	needsRun        bool
 	hasSubqueries   bool
@@ -38,23 +39,27 @@ type refresh struct {
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
 
-// RunJob refreshes the query, by running it, or by patching or relabeling its result.
+// RunJob implements batch.Job.
 func (q *query) RunJob(owner *batch.Worker) {
 	memory.Prefetch(q)
-	s := q.scheduler
-	w := s.getWorker(owner)
+	q.scheduler.refreshQuery(q, q.scheduler.getWorker(owner), true)
+}
+
+// refreshQuery runs q, or patches or relabels its result. If q needs a run and canRun is false, it gets a job of its own, and
+// refreshQuery returns false.
+func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 	r, ok := s.beginRefresh(q)
 	if !ok {
-		return
+		return true
 	}
 	if unresolved := r.chooseStamp(s.cache.GetFrontier()); len(unresolved) > 0 {
 		s.awaitFrontier(&r, unresolved)
-		return
+		return true
 	}
 	callee, arguments, err := s.resolveFunction(q.invocation, r.stamp)
 	if err != nil {
 		s.failRefresh(&r, err, nil)
-		return
+		return true
 	}
 	hasSameCode := callee.Version() == r.functionVersion && (!r.hasSubqueries || r.stamp.CatalogVersion == r.previous.label.CatalogVersion)
 	if !r.needsRun && hasSameCode && !isOutdatedAt(r.validUntil, r.stamp.Timestamp) {
@@ -63,22 +68,28 @@ func (q *query) RunJob(owner *batch.Worker) {
 		} else {
 			s.relabelResult(&r)
 		}
-		return
+		return true
 	}
 	if previous := r.previous.result; previous != nil {
 		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
 	}
 	patched, isPatched := s.patchResult(&r, w, callee.Version())
-	needsRun := !isPatched || s.countPatch(q)
-	if needsRun {
-		s.runQuery(&r, w, callee, arguments, patched)
-	} else {
-		s.publishPatch(&r, w, patched)
+	q.isCheckDue = isPatched && (q.isCheckDue || s.countPatch(q))
+	switch {
+	case isPatched && !q.isCheckDue:
+		s.publishPatch(&r, w, &patched)
+	case canRun:
+		q.isCheckDue = false
+		s.runQuery(&r, w, callee, arguments, &patched)
+	default:
+		s.awaitFrontier(&r, nil)
+		return isPatched
 	}
+	return true
 }
 
-// runQuery ends a refresh by a run. patched, unless nil, is a result that the run checks.
-func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments, patched []byte) {
+// runQuery ends a refresh by a run. The run checks patched, unless that is zero.
+func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments []byte, patched *patchedRun) {
 	q := r.query
 	r.functionVersion = callee.Version()
 	startTime := s.host.Now()
@@ -102,7 +113,7 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		s.abortRun(r, stalled.Span, outcome.ClaimsRead)
 	} else if err != nil {
 		s.failRefresh(r, err, outcome.ClaimsRead)
-	} else if patched != nil && s.checkPatch(r, w, patched, &outcome) {
+	} else if patched.text != nil && s.checkPatch(r, w, patched, &outcome) {
 		s.publishPatch(r, w, patched) // so that later checks cover the patched trace too
 	} else {
 		s.publishRun(r, w, &outcome, runTime)
@@ -224,19 +235,20 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	if r.stamp.CatalogVersion != r.previous.label.CatalogVersion {
 		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
 	}
-	w.trace = w.recorder.AppendTrace(w.trace[:0])
+	w.trace, q.calls = w.getFrame(0).takeTrace(w.trace[:0])
 	if !bytes.Equal(q.trace, w.trace) {
 		q.trace = append(patch.Trace(nil), w.trace...)
 	}
-	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority(), readSetBytes: readSetBytes, traceBytes: len(q.trace)}
+	traced := tracedRun{readSet: w.snapshot.GetReadSet(), trace: q.trace, calls: q.calls}
+	if labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(&traced) {
+		labeled.result = r.newResult(outcome.Value, outcome.Thrown, &traced)
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
 
 	var pending *registration
 	if r.adoptReadSet(w.snapshot.GetReadSet(), labeled.result != r.previous.result) {
-		pending = s.registrar.newRegistration(q, r.stamp, w.snapshot)
+		pending = s.registrar.newRegistration(q, r.stamp, r.readSet, w.snapshot.GetAddedSpans())
 	}
 	var recipients []*Subscription
 	if slices.Equal(outcome.ClaimsRead, r.claimNames) {
@@ -266,7 +278,10 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	s.fanOut(q, recipients, labeled, pending)
 }
 
-func (r *refresh) isLowPriority() bool { return r.class.IsHerd() || r.class == batch.Background }
+func (r *refresh) newResult(value []byte, thrown *function.Error, traced *tracedRun) *Result {
+	isLowPriority := r.class.IsHerd() || r.class == batch.Background
+	return &Result{Value: value, Thrown: thrown, IsLowPriority: isLowPriority, runBytes: traced.getRetainedBytes()}
+}
 
 // adoptReadSet replaces r.readSet, and reports whether it has to be registered. A query for the newest
 // rows of a range narrows that range with each insert. The index keeps the wider one, until a run

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -35,15 +36,15 @@ type registrar struct {
 	combinerCount int
 }
 
-func (r *registrar) newRegistration(q *query, label kv.Stamp, snapshot *cache.Snapshot) *registration {
+func (r *registrar) newRegistration(q *query, label kv.Stamp, readSet, added cache.ReadSet) *registration {
 	created, ok := r.unused.Get().(*registration)
 	if !ok {
 		created = &registration{}
 	}
 	created.query, created.label = q, label
-	created.added = append(created.added[:0], snapshot.GetAddedSpans()...)
+	created.added = append(created.added[:0], added...)
 	created.intervals.Reset()
-	for span := range snapshot.GetReadSet().Spans() {
+	for span := range readSet.Spans() {
 		created.intervals.Add(span)
 	}
 	return created
@@ -84,10 +85,15 @@ func (s *Scheduler) registerBatch(batch []*registration) {
 		}
 	}
 	s.mutex.Unlock()
+	var missed change
+	for index, pending := range batch {
+		// The other spans were registered all along, so none of their commits was missed. The queries of a herd add the same spans.
+		if index == 0 || pending.label != batch[index-1].label || !bytes.Equal(pending.added, batch[index-1].added) {
+			missed.stamp, missed.key = s.cache.FindChange(pending.added, pending.label.Timestamp)
+		}
+		s.endRefresh(pending.query, pending.label, missed)
+	}
 	for _, pending := range batch {
-		// The other spans were registered all along, so none of their commits was missed.
-		stamp, key := s.cache.FindChange(pending.added, pending.label.Timestamp)
-		s.endRefresh(pending.query, pending.label, change{stamp: stamp, key: key})
 		if pending.intervals.Len() <= maxRetainedIntervalCount {
 			pending.query = nil
 			s.registrar.unused.Put(pending)

@@ -5,8 +5,8 @@ package scheduler
 const (
 	// readSetFactor relates the memory of a read set and its entries in the index to its length.
 	readSetFactor = 4
-	// readSetSlackBytes is the growth of a read set that its Result need not reflect, beyond doubling.
-	readSetSlackBytes = 1 << 10
+	// runSlackBytes is the growth of a read set and a trace that their Result need not reflect, beyond doubling.
+	runSlackBytes = 4 << 10
 )
 
 // MemberObserver is a GroupSink that also learns of each result that the group keeps for a member, which
@@ -17,16 +17,28 @@ type MemberObserver interface {
 
 // GetRetainedBytes estimates the memory of the result and of its query's read set.
 func (r *Result) GetRetainedBytes() int {
-	byteCount := cap(r.Value) + readSetFactor*r.readSetBytes + r.traceBytes
+	byteCount := cap(r.Value) + r.runBytes
 	if r.Thrown != nil {
 		byteCount += len(r.Thrown.Message) + len(r.Thrown.Data) + len(r.Thrown.Detail)
 	}
 	return byteCount
 }
 
-// isOutgrown reports whether GetRetainedBytes is far too low for a read set of readSetBytes.
-func (r *Result) isOutgrown(readSetBytes int) bool {
-	return readSetBytes > 2*r.readSetBytes+readSetSlackBytes
+// isOutgrown reports whether GetRetainedBytes is far too low for traced.
+func (r *Result) isOutgrown(traced *tracedRun) bool {
+	return traced.getRetainedBytes() > 2*r.runBytes+runSlackBytes
+}
+
+// getRetainedBytes estimates the memory of the run of a query, whose read set is in the index.
+func (t *tracedRun) getRetainedBytes() int { return readSetFactor*len(t.readSet) + t.getTraceBytes() }
+
+// getTraceBytes counts each outcome of a subquery in full, although other parents may share it.
+func (t *tracedRun) getTraceBytes() int {
+	byteCount := len(t.trace)
+	for _, call := range t.calls {
+		byteCount += call.byteCount
+	}
+	return byteCount
 }
 
 // observeResult requires g.mutex.

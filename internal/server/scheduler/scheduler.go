@@ -43,6 +43,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// PatchCheckInterval is the number of patches of a function for each patch that a run checks. 0 checks every patch.
 	PatchCheckInterval uint64
+	// SubqueryTableBytes bounds the outcomes of subqueries that are kept for other parents. 0 selects MaxSubqueryTableBytes.
+	SubqueryTableBytes int
 }
 
 // Scheduler is safe for concurrent use.
@@ -59,12 +61,13 @@ type Scheduler struct {
 
 	metrics metrics
 	pool    *batch.Pool
-	// defaultCaller stands for a nil Request.Flow, and deliveries is the cause of the jobs that only call sinks.
-	defaultCaller, deliveries batch.Flow
-	subqueries                subqueryTable
-	registrar                 registrar
-	timers                    validityTimers
-	isStalled                 func(kv.Span) bool // cache.IsStalled, bound once
+	// defaultCaller stands for a nil Request.Flow, deliveries is the cause of the jobs that only call sinks, and patches the
+	// cause of each patchBatch.
+	defaultCaller, deliveries, patches batch.Flow
+	subqueries                         subqueryTable
+	registrar                          registrar
+	timers                             validityTimers
+	isStalled                          func(kv.Span) bool // cache.IsStalled, bound once
 
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
@@ -92,7 +95,6 @@ type Scheduler struct {
 	cells                     queryCells
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
-	herdPasses                map[batch.Class]*herdPass
 	barrierRuns               map[barrierRunKey]*barrierRun
 	profiles                  map[string]*profile // by function name
 	subscriptionCount         int
@@ -114,13 +116,13 @@ func New(config Config) *Scheduler {
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		startTime:    config.Host.Now(),
 		pool:         config.Pool,
-		herdPasses:   map[batch.Class]*herdPass{},
 		index:        interval.New(),
 		queriesByKey: map[string]*query{},
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
 		profiles:     map[string]*profile{},
 	}
 	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
+	s.subqueries.limitBytes = int64(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
 	s.isStalled = s.cache.IsStalled
 	s.timers.tree = newValidityTree()
 	s.lastProbe.Store(&timestampSample{time: s.startTime})

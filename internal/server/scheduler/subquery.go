@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -9,26 +10,40 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 const (
 	subquerySlotCount = 128
-	// maxSharedSubqueryBytes bounds the arguments, the outcome and the read set of a shared subquery.
+	// maxSharedSubqueryBytes bounds the memory of an outcome in the table.
 	maxSharedSubqueryBytes = 512 << 10
+	// MaxSubqueryTableBytes is the most that the table can use.
+	MaxSubqueryTableBytes = subquerySlotCount * maxSharedSubqueryBytes
 )
 
-// subqueryTable holds recent outcomes of subqueries. An outcome serves only runs at its own stamp, so it needs no
+// subqueryTable holds recent outcomes of subqueries. An outcome serves only refreshes at its own stamp, so it needs no
 // invalidation. The queries of a herd share their stamps. A new outcome replaces whatever its slot holds.
-type subqueryTable [subquerySlotCount]atomic.Pointer[sharedSubquery]
-
-// sharedSubquery is immutable.
-type sharedSubquery struct {
-	key        subqueryKey
-	identity   function.Identity
-	outcome    function.Outcome
-	readSet    cache.ReadSet
-	validUntil kv.Timestamp
+type subqueryTable struct {
+	slots      [subquerySlotCount]atomic.Pointer[subqueryOutcome]
+	limitBytes int64
+	usedBytes  atomic.Int64
 }
+
+// subqueryOutcome is immutable, but for lastDifference. The table and the parents that have used it share it.
+type subqueryOutcome struct {
+	key      subqueryKey
+	identity function.Identity
+	outcome  function.Outcome
+	result   *patch.Subresult // has outcome.Value
+	tracedRun
+	// isPatched means that only patches use the outcome. Runs check patches, and so must not depend on them.
+	isPatched bool
+	byteCount int // estimates the memory of the outcome, and of the outcomes that it refers to
+	// lastDifference caches getAddedSpans, since the parents of a herd have the same previous outcome.
+	lastDifference atomic.Pointer[spanDifference]
+}
+
+type spanDifference struct{ previous, added cache.ReadSet }
 
 type subqueryKey struct {
 	name, arguments string
@@ -37,41 +52,153 @@ type subqueryKey struct {
 	stamp           kv.Stamp
 }
 
+// subqueryCall is a call that the trace of its parent describes.
+type subqueryCall struct {
+	*subqueryOutcome
+	offset int // of its spans in the read set of the parent
+}
+
+// measureSize sets byteCount, and reports whether the outcome may be shared.
+func (o *subqueryOutcome) measureSize() bool {
+	const structBytes, readSetCopyCount = 512, 2 // with lastDifference
+	resultBytes := (&Result{Value: o.outcome.Value, Thrown: o.outcome.Thrown}).GetRetainedBytes()
+	o.byteCount = structBytes + len(o.key.arguments) + readSetCopyCount*len(o.readSet) + o.getTraceBytes() + resultBytes
+	return o.byteCount <= maxSharedSubqueryBytes
+}
+
+// getAddedSpans returns the spans of the outcome that previous lacks.
+func (o *subqueryOutcome) getAddedSpans(previous cache.ReadSet) cache.ReadSet {
+	difference := o.lastDifference.Load()
+	if difference == nil || !bytes.Equal(difference.previous, previous) {
+		difference = &spanDifference{previous, o.readSet.Subtract(previous)}
+		o.lastDifference.Store(difference)
+	}
+	return difference.added
+}
+
+func (o *subqueryOutcome) appliesTo(key *subqueryKey, identity function.Identity) bool {
+	return o != nil && o.key == *key && !slices.ContainsFunc(o.outcome.ClaimsRead, func(name string) bool { return o.identity[name] != identity[name] })
+}
+
 // getSlot returns the slot for the callers who agree with identity on the named claims. It does not depend on the stamp.
-func (t *subqueryTable) getSlot(key *subqueryKey, claimNames []string, identity function.Identity) *atomic.Pointer[sharedSubquery] {
+func (t *subqueryTable) getSlot(key *subqueryKey, claimNames []string, identity function.Identity) *atomic.Pointer[subqueryOutcome] {
 	hash := xxh3.HashStringSeed(key.arguments, xxh3.HashStringSeed(key.name, uint64(key.depth)))
 	for _, name := range claimNames {
 		hash = xxh3.HashStringSeed(identity[name], hash)
 	}
-	return &t[hash%subquerySlotCount]
+	return &t.slots[hash%subquerySlotCount]
 }
 
-func (s *sharedSubquery) appliesTo(key *subqueryKey, identity function.Identity) bool {
-	return s != nil && s.key == *key && !slices.ContainsFunc(s.outcome.ClaimsRead, func(name string) bool { return s.identity[name] != identity[name] })
+// findOutcome returns the outcome for key and identity, or nil, and the slot for such an outcome.
+func (t *subqueryTable) findOutcome(key *subqueryKey, identity function.Identity) (*subqueryOutcome, *atomic.Pointer[subqueryOutcome]) {
+	slot := t.getSlot(key, nil, nil)
+	shared := slot.Load()
+	if shared != nil && shared.key == *key && !shared.appliesTo(key, identity) {
+		slot = t.getSlot(key, shared.outcome.ClaimsRead, identity)
+		shared = slot.Load()
+	}
+	if !shared.appliesTo(key, identity) {
+		return nil, slot
+	}
+	return shared, slot
+}
+
+// storeOutcome leaves slot empty if the table has no capacity for outcome.
+func (t *subqueryTable) storeOutcome(slot *atomic.Pointer[subqueryOutcome], outcome *subqueryOutcome) {
+	t.removeOutcome(slot, slot.Load())
+	if t.usedBytes.Add(int64(outcome.byteCount)) > t.limitBytes || !slot.CompareAndSwap(nil, outcome) {
+		t.usedBytes.Add(-int64(outcome.byteCount))
+	}
+}
+
+func (t *subqueryTable) removeOutcome(slot *atomic.Pointer[subqueryOutcome], outcome *subqueryOutcome) {
+	if outcome != nil && slot.CompareAndSwap(outcome, nil) {
+		t.usedBytes.Add(-int64(outcome.byteCount))
+	}
+}
+
+// removeOutcomesBelow frees the outcomes of stamps that refreshes no longer choose.
+func (t *subqueryTable) removeOutcomesBelow(timestamp kv.Timestamp) {
+	for index := range t.slots {
+		if outcome := t.slots[index].Load(); outcome != nil && outcome.key.stamp.Timestamp < timestamp {
+			t.removeOutcome(&t.slots[index], outcome)
+		}
+	}
 }
 
 // LoadOrRun implements function.SubqueryCache. Workers that miss at the same time each run the subquery, so none waits for another.
-func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identity, run func() (function.Outcome, error)) (function.Outcome, error) {
+func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identity, run func(*patch.Recorder) (function.Outcome, error)) (function.Outcome, error) {
 	key := subqueryKey{subquery.Name, string(subquery.Arguments), subquery.Version, subquery.Depth, w.stamp}
-	slot := w.subqueries.getSlot(&key, nil, nil)
-	shared := slot.Load()
-	if shared != nil && shared.key == key && !shared.appliesTo(&key, identity) {
-		slot = w.subqueries.getSlot(&key, shared.outcome.ClaimsRead, identity)
-		shared = slot.Load()
+	offset, firstSpanIndex := len(w.snapshot.GetReadSet()), w.snapshot.CountSpans()
+	shared, slot := w.subqueries.findOutcome(&key, identity)
+	if shared != nil && !shared.isPatched {
+		w.snapshot.GetClock().LimitValidity(shared.validUntil)
+		if err := w.snapshot.AddReadSet(shared.readSet); err != nil {
+			return shared.outcome, err
+		}
+	} else {
+		var err error
+		shared, err = w.runSubquery(key, identity, run)
+		if err != nil || w.snapshot.Err() != nil || subquery.NestingError != nil || !shared.measureSize() {
+			return shared.outcome, err
+		}
+		shared.readSet = slices.Clone(shared.readSet)
+		w.subqueries.storeOutcome(slot, shared)
 	}
-	clock := w.snapshot.GetClock()
-	if shared.appliesTo(&key, identity) {
-		clock.LimitValidity(shared.validUntil)
-		return shared.outcome, w.snapshot.AddReadSet(shared.readSet)
+	if shared.outcome.Thrown == nil {
+		parent := w.getFrame(subquery.Depth - 1)
+		parent.recorder.AddSubquery(shared.result, w.snapshot.CountSpans()-firstSpanIndex)
+		parent.calls = append(parent.calls, subqueryCall{shared, offset - parent.readSetOffset})
 	}
-	offset := len(w.snapshot.GetReadSet())
+	subquery.Result = shared.result
+	return shared.outcome, nil
+}
+
+// runSubquery returns an outcome whose read set shares the memory of w.snapshot.
+func (w *worker) runSubquery(key subqueryKey, identity function.Identity, run func(*patch.Recorder) (function.Outcome, error)) (*subqueryOutcome, error) {
+	clock, frame := w.snapshot.GetClock(), w.getFrame(key.depth)
 	defer clock.LimitValidity(clock.ValidUntil) // of the parent, which other parents do not share
 	clock.ValidUntil = 0
-	outcome, err := run()
-	readSet := w.snapshot.GetReadSet()[offset:]
-	sizeBytes := len(key.arguments) + len(readSet) + (&Result{Value: outcome.Value, Thrown: outcome.Thrown}).GetRetainedBytes()
-	if err == nil && w.snapshot.Err() == nil && subquery.NestingError == nil && sizeBytes <= maxSharedSubqueryBytes {
-		slot.Store(&sharedSubquery{key, identity, outcome, slices.Clone(readSet), clock.ValidUntil})
+	frame.begin(w.snapshot)
+	outcome, err := run(&frame.recorder)
+	frame.recorder.End()
+	traced := tracedRun{readSet: w.snapshot.GetReadSet()[frame.readSetOffset:], validUntil: clock.ValidUntil}
+	traced.trace, traced.calls = frame.takeTrace(nil)
+	return &subqueryOutcome{key: key, identity: identity, outcome: outcome, result: &patch.Subresult{Text: outcome.Value}, tracedRun: traced}, err
+}
+
+// refreshSubquery returns the outcome at r.stamp of a call that had previous at the label of r, or nil if that needs a run.
+func (s *Scheduler) refreshSubquery(r *refresh, w *worker, previous *subqueryOutcome) *subqueryOutcome {
+	key := previous.key
+	key.stamp = r.stamp
+	shared, slot := s.subqueries.findOutcome(&key, r.identity)
+	if shared != nil {
+		// The members of the query may disagree on any other claim.
+		hasOtherClaim := slices.ContainsFunc(shared.outcome.ClaimsRead, func(name string) bool { return !slices.Contains(r.claimNames, name) })
+		if hasOtherClaim || shared.outcome.Thrown != nil {
+			return nil
+		}
+		return shared
 	}
-	return outcome, err
+	patched := patchedRun{previous.outcome.Value, previous.tracedRun}
+	if !s.patchRun(r, w, &patched) {
+		return nil
+	}
+	hasSameText := len(w.patcher.Edits) == 0
+	if hasSameText && patched.validUntil == previous.validUntil && slices.Equal(patched.calls, previous.calls) {
+		return previous
+	}
+	next := &subqueryOutcome{key: key, identity: r.identity, outcome: previous.outcome, result: previous.result, tracedRun: patched.tracedRun, isPatched: true}
+	next.trace = slices.Clone(next.trace)
+	for _, call := range next.calls {
+		next.outcome.ClaimsRead = mergeClaimNames(next.outcome.ClaimsRead, call.outcome.ClaimsRead)
+	}
+	if !hasSameText {
+		next.outcome.Value, next.result = patched.text, &patch.Subresult{Text: patched.text}
+	}
+	if !next.measureSize() {
+		return nil
+	}
+	s.subqueries.storeOutcome(slot, next)
+	return next
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -27,7 +28,7 @@ type Request struct {
 }
 
 // Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps
-// the same *Result, unless its read set has grown a lot.
+// the same *Result, unless its read set or trace has grown a lot.
 type Result struct {
 	Value  []byte // JSON; nil if the function threw
 	Thrown *function.Error
@@ -36,7 +37,13 @@ type Result struct {
 	// Encoding belongs to the sinks, which cache their wire form in it.
 	Encoding atomic.Value
 
-	readSetBytes, traceBytes int // of the run that made it
+	runBytes int // the memory of the read set and the trace when the result was made
+}
+
+// PatchEncoder is a Result.Encoding that derives the encoding of a patched result from its edits.
+type PatchEncoder interface {
+	// EncodePatch may set patched.Encoding. The receiver is base.Encoding. It must not block, or retain edits.
+	EncodePatch(base, patched *Result, edits []protocol.Edit)
 }
 
 func (r *Result) isEqual(outcome *function.Outcome) bool {

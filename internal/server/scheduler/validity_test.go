@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/server/patch"
 )
 
 const secondMicroseconds = 1_000_000
@@ -53,8 +54,9 @@ func TestSharedSubqueryPassesOnlyItsOwnValidityToEachParent(t *testing.T) {
 		w, runCount := f.getWorker(&batch.Worker{}), 0
 		runParent := func(parentValidUntil kv.Timestamp) kv.Timestamp {
 			clock := w.snapshot.GetClock()
+			w.getFrame(0).begin(w.snapshot)
 			*clock = function.Clock{ValidUntil: parentValidUntil}
-			_, err := w.LoadOrRun(&function.Subquery{Name: "child"}, nil, func() (function.Outcome, error) {
+			_, err := w.LoadOrRun(&function.Subquery{Name: "child", Depth: 1}, nil, func(*patch.Recorder) (function.Outcome, error) {
 				runCount++
 				return function.Outcome{Value: strconv.AppendBool(nil, clock.IsPast(20))}, nil
 			})

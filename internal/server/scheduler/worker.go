@@ -17,7 +17,7 @@ type worker struct {
 	*batch.Worker
 	snapshot *cache.Snapshot
 	call     function.Call
-	recorder patch.Recorder
+	frames   []*frame // by the depth of a subquery, after the frame of the query
 	trace    patch.Trace
 	patcher  patch.Patcher
 
@@ -27,6 +27,34 @@ type worker struct {
 	stamp       kv.Stamp
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
+}
+
+// frame records the run of a query or a subquery.
+type frame struct {
+	recorder      patch.Recorder
+	calls         []subqueryCall
+	readSetOffset int // of its first span in the snapshot
+}
+
+func (f *frame) begin(snapshot *cache.Snapshot) {
+	f.recorder.Begin(snapshot)
+	f.calls, f.readSetOffset = nil, len(snapshot.GetReadSet())
+}
+
+// takeTrace appends the trace of the run to the empty dst, and returns the calls that it describes.
+func (f *frame) takeTrace(dst patch.Trace) (trace patch.Trace, calls []subqueryCall) {
+	trace, calls, f.calls = f.recorder.AppendTrace(dst), f.calls, nil
+	if len(trace) == 0 {
+		return trace, nil
+	}
+	return trace, calls
+}
+
+func (w *worker) getFrame(depth int) *frame {
+	for len(w.frames) <= depth {
+		w.frames = append(w.frames, &frame{})
+	}
+	return w.frames[depth]
 }
 
 func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
@@ -46,16 +74,17 @@ func (w *worker) BeginBlocking() {
 	w.Worker.BeginBlocking()
 }
 
-// runFunction leaves the read set in w.snapshot.
+// runFunction leaves the read set in w.snapshot, and the trace in the first frame.
 func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
 	w.needsPermit, w.permit = options.IsQuery && options.Previous == nil, batch.Permit{}
 	w.stamp = options.At
 	w.snapshot.Begin(options)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &w.recorder, Coroutine: &w.Coroutine}
-	w.recorder.Begin(w.snapshot)
+	outermost := w.getFrame(0)
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &outermost.recorder, Coroutine: &w.Coroutine}
+	outermost.begin(w.snapshot)
 	outcome, err := callee.Run(&w.call)
-	w.recorder.End()
+	outermost.recorder.End()
 	w.snapshot.End()
 	w.permit.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)

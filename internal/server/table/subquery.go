@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -13,7 +14,7 @@ const MaxSubqueryDepth = 8
 
 // RunQuery returns the JSON result of the query called name in program, which may be internal. The query has the session's
 // snapshot, writes and caller, and the session depends on all that it reads. What it throws is returned as the error.
-func (s *Session) RunQuery(program function.Program, name string, arguments []byte) ([]byte, error) {
+func (s *Session) RunQuery(program function.Program, name string, arguments []byte) (*patch.Subresult, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
@@ -47,21 +48,22 @@ func (s *Session) RunQuery(program function.Program, name string, arguments []by
 		return nil, s.Abort(err)
 	case outcome.Thrown != nil:
 		return nil, outcome.Thrown
+	case subquery.Result == nil:
+		subquery.Result = &patch.Subresult{Text: outcome.Value}
 	}
-	return outcome.Value, s.chargeRead(len(outcome.Value))
+	return subquery.Result, s.chargeRead(len(outcome.Value))
 }
 
-// runSubquery gives the subquery no Recorder, so a change to anything that it has read runs the parent again.
 func (s *Session) runSubquery(callee function.Function, subquery *function.Subquery) (function.Outcome, error) {
 	parent := s.call
-	run := func() (function.Outcome, error) {
+	run := func(recorder *patch.Recorder) (function.Outcome, error) {
 		return callee.Run(&function.Call{
 			Arguments: subquery.Arguments, Identity: parent.Identity, Snapshot: parent.Snapshot, ClaimObserver: parent.ClaimObserver,
-			Subquery: subquery, SubqueryCache: parent.SubqueryCache,
+			Recorder: recorder, Subquery: subquery, SubqueryCache: parent.SubqueryCache,
 		})
 	}
 	if parent.SubqueryCache == nil {
-		return run()
+		return run(nil)
 	}
 	return parent.SubqueryCache.LoadOrRun(subquery, parent.Identity, run)
 }

@@ -23,11 +23,12 @@ type fieldTrace struct {
 	isEncodingResult bool
 }
 
-// lazyField is a column of a row or, if row is 0, a member of the result of a subquery, whose JSON is stored as a Composite.
+// lazyField is a column of a row, or a member of the result of a subquery.
 type lazyField struct {
 	stored   value.Value
 	row      patch.RowID
 	columnID int32
+	isMember bool          // its JSON is stored as a Composite, whatever its type
 	object   quickjs.Value // of a Composite that was loaded
 }
 
@@ -57,6 +58,12 @@ func (t *fieldTrace) newLazyValue(row patch.RowID, columnID int, stored value.Va
 	return quickjs.NewLazyValue(quickjs.LazyID(len(t.fields)))
 }
 
+func (t *fieldTrace) newLazyMember(row patch.RowID, index int, text string) quickjs.Value {
+	lazy := t.newLazyValue(row, index, value.Value{Kind: value.Composite, Text: text})
+	t.fields[len(t.fields)-1].isMember = true
+	return lazy
+}
+
 // LoadValue implements quickjs.LazySource.
 func (i *instance) LoadValue(id quickjs.LazyID) (quickjs.Value, error) {
 	field := &i.trace.fields[id-1]
@@ -77,14 +84,17 @@ func (i *instance) LoadValue(id quickjs.LazyID) (quickjs.Value, error) {
 // AppendCopy implements quickjs.LazySource.
 func (i *instance) AppendCopy(buffer []byte, id quickjs.LazyID) ([]byte, bool) {
 	field := &i.trace.fields[id-1]
-	stored := &field.stored
-	if field.row == 0 && i.trace.isEncodingResult && field.object.Kind() != quickjs.KindObject {
-		return append(buffer, stored.Text...), true
-	}
-	if stored.Kind == value.Composite || !i.trace.isEncodingResult {
+	var extended []byte
+	switch {
+	case !i.trace.isEncodingResult || field.object.Kind() == quickjs.KindObject:
 		return buffer, false
+	case field.isMember:
+		extended = append(buffer, field.stored.Text...)
+	case field.stored.Kind == value.Composite:
+		return buffer, false
+	default:
+		extended = field.stored.AppendJSON(buffer)
 	}
-	extended := stored.AppendJSON(buffer)
 	i.trace.holes = append(i.trace.holes, hole{id, len(buffer), len(extended)})
 	return extended, true
 }
@@ -99,7 +109,8 @@ func (i *instance) appendResultJSON(buffer []byte, result quickjs.Value, validat
 	}
 	checkedKinds := findCheckedKinds(validator)
 	for _, copied := range i.trace.holes {
-		if field := &i.trace.fields[copied.id-1]; checkedKinds&(1<<field.stored.Kind) != 0 {
+		field := &i.trace.fields[copied.id-1]
+		if checkedKinds&(1<<field.stored.Kind) != 0 || field.isMember && validator != nil {
 			i.call.Recorder.MarkColumn(field.row, int(field.columnID))
 		} else {
 			i.call.Recorder.AddHole(field.row, int(field.columnID), copied.start, copied.end)

@@ -18,7 +18,7 @@ import (
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
-var patchSeedCount = flag.Uint64("patch-seeds", 5, "number of seeds of TestGeneratedPatchesEqualRuns, each with 100 queries and 60 commits")
+var patchSeedCount = flag.Uint64("patch-seeds", 5, "number of seeds of the tests TestGeneratedPatches*, each with up to 100 queries and 60 commits")
 
 const tracedSchema = `import { defineSchema, defineTable, v } from "readset/server";
 	const fields = { id: v.string(), group: v.string(), rank: v.number(), text: v.string(), flag: v.boolean(),
@@ -94,11 +94,7 @@ type tracedQuery struct {
 
 // newTracedApp takes the argument of query() for each query. The tables start with the items i0 to i3 and one event.
 func newTracedApp(t *testing.T, sources ...string) *tracedApp {
-	var module strings.Builder
-	for index, source := range sources {
-		fmt.Fprintf(&module, "export const q%d = query(%s);\n", index, source)
-	}
-	loaded, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": tracedSchema, "app.ts": testImports + module.String(), "rows.ts": testImports + tracedWriter}), defaultLimits)
+	loaded, err := loadApp(t, writeApp(t, map[string]string{"schema.ts": tracedSchema, "app.ts": testImports + formatQueries(sources), "rows.ts": testImports + tracedWriter}), defaultLimits)
 	require.NoError(t, err)
 	app := &tracedApp{testApp: loaded}
 	for index, source := range sources {
@@ -107,11 +103,24 @@ func newTracedApp(t *testing.T, sources ...string) *tracedApp {
 	app.sandbox, err = newInstance(app.queries[0].program.code, app.queries[0].module, (*instance).prepareModule)
 	require.NoError(t, err)
 	t.Cleanup(app.sandbox.vm.Close)
-	for index := range 4 {
-		app.commitWrites(formatWrite("items", fmt.Sprintf(`"i%d"`, index), "{}"))
-	}
-	app.commitWrites(formatWrite("events", `["g",0]`, "{}"))
+	app.commitWrites(listInitialWrites()...)
 	return app
+}
+
+// formatQueries exports a query q0, q1 and so on for each source.
+func formatQueries(sources []string) string {
+	var module strings.Builder
+	for index, source := range sources {
+		fmt.Fprintf(&module, "export const q%d = query(%s);\n", index, source)
+	}
+	return module.String()
+}
+
+func listInitialWrites() (writes []string) {
+	for index := range 4 {
+		writes = append(writes, formatWrite("items", fmt.Sprintf(`"i%d"`, index), "{}"))
+	}
+	return append(writes, formatWrite("events", `["g",0]`, "{}"))
 }
 
 func formatWrite(table, key, fields string) string {
@@ -187,6 +196,11 @@ func generateQuery(random *rand.Rand) string {
 		chooseElement(random, `db.get("items", "i0")`, `db.get("items", "i1")`, `db.get("items", "i" + a.rank)`, `db.query("events").order("desc").first()`),
 		chooseElement(random, selection+`.take(2)`, selection+`.collect()`, `Array.fromAsync(`+selection+`)`,
 			selection+`.paginate({ numItems: 2 }).then(({ page, ...end }) => [...page, end])`)), 0)
+	return formatGeneratedQuery(random, "{ db }", reads)
+}
+
+// formatGeneratedQuery returns a query that uses the variables a, b and rows, which reads declares.
+func formatGeneratedQuery(random *rand.Rand, parameter, reads string) string {
 	if random.IntN(8) == 0 {
 		reads = `new ArrayBuffer(600e3);` + reads // from then on, the run frees what it drops
 	}
@@ -195,7 +209,7 @@ func generateQuery(random *rand.Rand) string {
 		member := chooseElement(random, `v.string()`, `v.integer()`, `v.literal(true)`, `v.union(v.literal("t"), v.literal(1))`, `v.object({ rank: v.literal(1) })`)
 		returns, body = `v.array(v.object({ copy: `+member+` }))`, expandTemplate(random, `return [{ copy: @Row.@Field }];`, 0)
 	}
-	return `{ returns: ` + returns + `, async handler({ db }) { ` + reads + body + ` } }`
+	return `{ returns: ` + returns + `, async handler(` + parameter + `) { ` + reads + body + ` } }`
 }
 
 func generateWrite(random *rand.Rand, step int) string {

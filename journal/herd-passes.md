@@ -1,0 +1,46 @@
+# Passes over a herd
+
+## Problem
+
+With [one fair queue](fair-queue.md), a herd took every idle processor, also under repeated writes. At ten writes a second under 200,000 different results, bystanders had a p99 of 502, 301
+and 58 ms, where the bound is 250. The benchmark did not report the worst of these, since it skipped that bound once a subscription had resumed.
+
+I first suspected the servers' queue. Their metrics cleared it: in a collapsed run, a prompt write waited 1 ms and a mutation 17 ms on average. The servers were pushing every intermediate state, as
+fast as the machine allowed, to clients that ran on the same cores. The clients' process fell seconds behind. Its pongs came late, so each server took its link for slow and moved 4,400 sockets,
+whose resumes added to the load. A shared link, proxy or CPU quota would be saturated in the same way.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Half of the processors for herds | Three servers would still have 48 busy threads on 32 cores, and one write would be slower. Rejected by argument |
+| Resting for as long as a pass took | Servers that share cores rest at different times, and together fill the machine. Rejected by argument |
+| A pause after each pass of a class | A herd would wait for the interval of an unrelated herd. Rejected by argument |
+| **An interval for each query, by the size of its herd** (chosen) | The first write is not delayed, and neither is any commit outside the herd |
+
+The interval was first 30 µs for each query, the cost of a patch and its push. With 25,000 results on four cores, bystanders then still had 528 to 1,712 ms, and with 100 µs they had 183 to 193.
+
+## Each change by itself
+
+`hot --results personalized --subscription-servers 3 --preload 1 --warmup 2s`, Go, on 32 quiet cores, one run each. Cells are the last delivery and the bystanders' p99, in ms.
+
+| Cumulative | `single` | Its CPU, s | `repeated` | Its CPU, s |
+|---|---|---|---|---|
+| Before | 815, 241 | 45 | 2,740, **557** | 80 |
+| The interval | 540, 65 | 36 | 1,029, 90 | 62 |
+| 32 patches in one job | 357, 84 | 29 | 866, 99 | 49 |
+| Deltas from the edits of a patch | 340, 106 | 28 | 866, 70 | 50 |
+
+The interval cannot affect `single`, which took 530 ms in three earlier runs; the first row is noise there. Each query used to take the pool's lock twice, with up to 32 workers contending for it. A patch runs no
+code of the app and does not block, so a job of patches needs no caller. Runs keep their own jobs, and with them the fairness among callers.
+
+The deltas gain within the noise here, since the old search also skips equal text with vector instructions. In a profile on four cores, that search and the check of the text for control
+characters were 8% of a server.
+
+## What did not help
+
+Sorting a pass by caller was to put the pushes of a socket into one write. The benchmark's herd already had 6.8 pushes in a write, since its queries have adjacent ids, and the sort changed nothing.
+
+## Cost
+
+A second write within the interval reaches a large herd up to 600 ms later than it could. The pass for each class and its two buffers are gone, and each pass allocates its list.
