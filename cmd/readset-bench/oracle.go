@@ -55,6 +55,7 @@ func newOracleCommand() *cobra.Command {
 	flags.IntVar(&options.ParticipantCount, "participants", 1, "regions of each commit")
 	flags.IntVar(&options.OfferedCommitsPerSecond, "rate", 500_000, "offered commits per second; at most those of 50 ms are pending")
 	flags.BoolVar(&options.KillsRelay, "kill-relay", false, "kill one relay at the start of the measured time")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write the profiles of the oracle and the relays to this directory")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "traffic before measuring")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time")
 	flags.BoolVar(&isJSON, "json", false, "print the report as one JSON object")

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -39,6 +40,7 @@ type Options struct {
 	KillsRelay              bool          `json:"killsRelay"` // at the start of the measured time
 	Warmup, Duration        time.Duration `json:"-"`
 	DataDirectory           string        `json:"-"`
+	ProfileDirectory        string        `json:"-"` // for the profiles of the storage nodes, if not empty
 }
 
 func (o Options) validate() error {
@@ -215,7 +217,7 @@ func (r *run) collectFigures(ctx context.Context) (Report, error) {
 	if r.KillsRelay {
 		r.findNode(oracleclient.ListRelays(r.info)[0]).Kill()
 	}
-	if err := cmp.Or(warmupError, sleep(ctx, r.Duration)); err != nil {
+	if err := cmp.Or(warmupError, r.waitAndProfile(ctx, nodes)); err != nil {
 		return Report{}, err
 	}
 	after := nodes.ReadUsage(ctx)
@@ -228,6 +230,17 @@ func (r *run) collectFigures(ctx context.Context) (Report, error) {
 		GrantP50Ms: getMillis(50), GrantP99Ms: getMillis(99), GrantMaxMs: getMillis(100),
 		OracleCPUCores: oracleCores, OtherCPUCores: (after.Storage.CPUSeconds-before.Storage.CPUSeconds)/seconds - oracleCores,
 	}, nil
+}
+
+// waitAndProfile returns after the measured time.
+func (r *run) waitAndProfile(ctx context.Context, nodes *monitor.Monitor) error {
+	if r.ProfileDirectory == "" {
+		return sleep(ctx, r.Duration)
+	}
+	if err := os.MkdirAll(r.ProfileDirectory, 0o700); err != nil {
+		return err
+	}
+	return nodes.SaveProfiles(ctx, r.ProfileDirectory, r.Duration)
 }
 
 func (r *run) checkResults(ctx context.Context, report *Report) error {
