@@ -42,7 +42,7 @@ func (t issuedTable) add(id kv.TransactionID, stamp kv.Stamp) {
 	key := id.SnapshotTimestamp / partitionMicros
 	partition := t[key]
 	if partition == nil {
-		partition = map[kv.TransactionID]kv.Stamp{}
+		partition = make(map[kv.TransactionID]kv.Stamp, len(t[key-1]))
 		t[key] = partition
 	}
 	partition[id] = stamp

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	maxChunkBytes = 64 << 10
-	// maxFrameBytes ends a frame after a chunk. A follower gets one frame per round trip, and 50,000 commits take 2.5 MB.
-	maxFrameBytes = 1 << 20
+	// maxChunkBytes also bounds a frame, which is part of one chunk. A follower gets one frame per round trip, and 50,000 commits take 2.5 MB.
+	maxChunkBytes = 1 << 20
+	// minChunkCount makes the chunks of a small log smaller, since the log discards whole chunks.
+	minChunkCount = 8
 	// maxFollowerCount bounds the requests that wait for a frame. Each process has one.
 	maxFollowerCount = 1 << 12
 )
@@ -44,13 +45,24 @@ type follower struct {
 // advance follows each issue of timestamps.
 func (l *intentLog) advance(timestamp kv.Timestamp, catalogVersion uint64) {
 	l.last = kv.Stamp{Timestamp: timestamp, CatalogVersion: catalogVersion}
-	if count := len(l.chunks); count == 0 || l.chunks[count-1].last.CatalogVersion != catalogVersion || len(l.chunks[count-1].intents) >= min(maxChunkBytes, l.maxBytes) {
-		l.chunks = append(l.chunks, &intentChunk{})
+	if count := len(l.chunks); count == 0 || l.chunks[count-1].last.CatalogVersion != catalogVersion || len(l.chunks[count-1].intents) >= min(maxChunkBytes, l.maxBytes/minChunkCount) {
+		l.addChunk()
 		for ; l.byteCount > l.maxBytes; l.chunks[0], l.chunks = nil, l.chunks[1:] {
 			l.floor, l.byteCount = l.chunks[0].last.Timestamp, l.byteCount-len(l.chunks[0].intents)
 		}
 	}
 	l.chunks[len(l.chunks)-1].last = l.last
+}
+
+// addChunk expects the new chunk to grow slightly larger than the previous chunk.
+func (l *intentLog) addChunk() {
+	added := &intentChunk{}
+	if count := len(l.chunks); count > 0 {
+		previous := l.chunks[count-1]
+		byteCount, intentCount := len(previous.intents)*9/8, len(previous.offsets)*9/8
+		added.intents, added.timestamps, added.offsets = make(kv.PackedIntents, 0, byteCount), make([]kv.Timestamp, 0, intentCount), make([]int32, 0, intentCount)
+	}
+	l.chunks = append(l.chunks, added)
 }
 
 // append adds an intent at the last timestamp.
@@ -84,20 +96,13 @@ func (l *intentLog) sendFrames(fence kv.Timestamp, send func(address string, mes
 	})
 }
 
-// newFrame returns the intents that follow from, up to a change of the catalog version.
+// newFrame returns the intents that follow from, up to the end of their chunk.
 func (l *intentLog) newFrame(from, fence kv.Timestamp) *wire.IntentFrame {
 	from = max(from, l.floor)
-	chunks := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from }):]
-	frame, last := &wire.IntentFrame{From: from}, chunks[0].last
-	if index, _ := slices.BinarySearch(chunks[0].timestamps, from+1); index < len(chunks[0].offsets) {
-		frame.Intents = slices.Clip(chunks[0].intents[chunks[0].offsets[index]:])
+	chunk := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from })]
+	frame := &wire.IntentFrame{From: from, To: &wire.FencedStamp{Timestamp: chunk.last.Timestamp, CatalogVersion: chunk.last.CatalogVersion, Fence: fence}}
+	if index, _ := slices.BinarySearch(chunk.timestamps, from+1); index < len(chunk.offsets) {
+		frame.Intents = slices.Clip(chunk.intents[chunk.offsets[index]:])
 	}
-	for _, chunk := range chunks[1:] {
-		if chunk.last.CatalogVersion != last.CatalogVersion || len(frame.Intents) >= maxFrameBytes {
-			break
-		}
-		frame.Intents, last = append(frame.Intents, chunk.intents...), chunk.last
-	}
-	frame.To = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: fence}
 	return frame
 }

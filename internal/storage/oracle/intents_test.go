@@ -18,7 +18,7 @@ func TestFollowerThatIsBehindGetsLargeFrames(t *testing.T) {
 	position, frameCount := kv.Timestamp(10), 0
 	for ; position < intentCount; frameCount++ {
 		frame := log.newFrame(position, 0)
-		require.Less(t, len(frame.Intents), maxFrameBytes+2*maxChunkBytes)
+		require.Less(t, len(frame.Intents), maxChunkBytes+2*len(spans))
 		for timestamp := range kv.PackedIntents(frame.Intents).All() {
 			position++
 			require.Equal(t, position, timestamp)
