@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -15,13 +16,7 @@ import (
 // must be used by one goroutine at a time. So are the rows that a query reads: later runs reuse their
 // memory. A copy of a row stays valid.
 type Context interface {
-	// IsAuthenticated reports whether the caller sent a valid token.
-	IsAuthenticated() bool
-	// GetSubject returns the "sub" claim, or false for an anonymous caller.
-	GetSubject() (subject string, isAuthenticated bool)
-	// GetClaim decodes a claim of the caller's token into target, and reports whether it exists.
-	// Subscribers share a run of a query as long as they agree on the claims that it read.
-	GetClaim(name string, target any) (exists bool, err error)
+	Caller
 	// IsPast reports whether the time of the database has reached instant. A query runs again when the answer changes, and a
 	// mutation commits only at a timestamp at which the answer holds.
 	IsPast(instant time.Time) bool
@@ -30,6 +25,21 @@ type Context interface {
 	TruncatedNow(granularity time.Duration) time.Time
 
 	getRun() *run
+}
+
+// Caller is a Context or an *ActionContext.
+type Caller interface {
+	// IsAuthenticated reports whether the caller sent a valid token.
+	IsAuthenticated() bool
+	// GetSubject returns the "sub" claim, or false for an anonymous caller.
+	GetSubject() (subject string, isAuthenticated bool)
+	// GetClaim decodes a claim of the caller's token into target, and reports whether it exists.
+	// Subscribers share a run of a query as long as they agree on the claims that it read.
+	GetClaim(name string, target any) (exists bool, err error)
+	// GetVariable returns the value of a variable, which `readset env set` has stored. A query runs again when it changes.
+	GetVariable(name string) (value string, exists bool, err error)
+
+	runQuery(name string, arguments []byte) (*patch.Subresult, *patch.Recorder, error)
 }
 
 // QueryContext is the snapshot and the caller of one run of a query.
@@ -55,16 +65,31 @@ func (c *QueryContext) GetClaim(name string, target any) (exists bool, err error
 	if !exists {
 		return false, nil
 	}
+	return true, decodeClaim(name, claim, target)
+}
+
+func decodeClaim(name, claim string, target any) error {
 	if text, isText := target.(*string); isText {
 		if content, _, isPlain := value.CutPlainString(claim); isPlain {
 			*text = content
-			return true, nil
+			return nil
 		}
 	}
 	if err := codec.Unmarshal([]byte(claim), target); err != nil {
-		return true, fmt.Errorf("claim %q: %w", name, err)
+		return fmt.Errorf("claim %q: %w", name, err)
 	}
-	return true, nil
+	return nil
+}
+
+// GetVariable implements Context.
+func (c *QueryContext) GetVariable(name string) (value string, exists bool, err error) {
+	return c.getRun().session.GetVariable(name)
+}
+
+func (c *QueryContext) runQuery(name string, arguments []byte) (*patch.Subresult, *patch.Recorder, error) {
+	current := c.getRun()
+	result, err := current.session.RunQuery(current.program, name, arguments)
+	return result, current.call.Recorder, err
 }
 
 // IsPast implements Context.
@@ -108,8 +133,8 @@ type MutationContext struct {
 // Now returns the server's time at the start of the run.
 func (c *MutationContext) Now() time.Time { return c.getRun().call.WallClock }
 
-// RunAt schedules the mutation called name, if this transaction commits. It commits at most once, at
-// dueTime or later, with no identity. If it fails it is retried, and then kept for the admin. RunAt returns
+// RunAt schedules the mutation or action called name, if this transaction commits. It runs at dueTime or later, with no
+// identity. A mutation commits at most once, and an action runs at least once. If it fails it is retried, and then kept for the admin. RunAt returns
 // an id for Cancel.
 func (c *MutationContext) RunAt(dueTime time.Time, name string, arguments any) (id string, err error) {
 	encoded, err := encodeArguments(name, arguments)
@@ -125,5 +150,5 @@ func (c *MutationContext) RunAfter(delay time.Duration, name string, arguments a
 	return c.RunAt(c.Now().Add(delay), name, arguments)
 }
 
-// Cancel removes a scheduled mutation, and reports whether there was one: waiting to run, or failed.
+// Cancel removes a job, and reports whether there was one: waiting to run, running, or failed.
 func (c *MutationContext) Cancel(id string) (bool, error) { return c.getRun().session.Cancel(id) }

@@ -68,6 +68,9 @@ type functionDeclaration struct {
 	legacyArguments *schema.Validator
 	// invoke appends the JSON result to dst.
 	invoke func(current *run, arguments, dst []byte) ([]byte, error)
+	// invokeAction replaces invoke in a function with effects.
+	invokeAction func(*ActionContext) ([]byte, error)
+	policy       function.ActionPolicy
 }
 
 func adaptQuery[Arguments, Result any](
@@ -78,9 +81,8 @@ func adaptQuery[Arguments, Result any](
 	}
 }
 
-func declareFunction[Arguments, Result any](
-	app *App, name string, kind function.Kind, isInternal bool, handler func(*MutationContext, Arguments) (Result, error),
-) {
+// declareSignature adds a declaration, to which the caller adds its handler.
+func declareSignature[Arguments, Result any](app *App, name string, kind function.Kind, isInternal bool) (*functionDeclaration, codec.Typed[Arguments], codec.Typed[Result]) {
 	if !functionNamePattern.MatchString(name) {
 		app.recordFailure("function", name, errors.New(`the name must have the form "module:export"`))
 	}
@@ -91,31 +93,50 @@ func declareFunction[Arguments, Result any](
 	validator, err := argumentCodec.BuildArgumentValidator()
 	app.recordFailure("function", name, err)
 	app.recordFailure("function", name, resultCodec.CheckTracedOptions())
-	invoke := func(current *run, arguments, dst []byte) (_ []byte, err error) {
+	app.functions[name] = &functionDeclaration{
+		kind: kind, isInternal: isInternal, arguments: validator, legacyArguments: cmp.Or(argumentCodec.BuildLegacyArgumentValidator(), validator),
+	}
+	return app.functions[name], argumentCodec, resultCodec
+}
+
+func decodeArguments[Arguments any](argumentCodec codec.Typed[Arguments], text []byte, arguments *Arguments) error {
+	if err := argumentCodec.DecodeArguments(text, arguments); err != nil {
+		return function.NewError(errorcode.InvalidArguments, "args: %v", err)
+	}
+	return nil
+}
+
+// appendResult appends the JSON of a function's result to dst.
+func appendResult[Result any](resultCodec codec.Typed[Result], dst []byte, result *Result) ([]byte, error) {
+	dst, err := resultCodec.AppendJSON(dst, result)
+	if errors.Is(err, codec.ErrTooLarge) {
+		return nil, function.NewLimitError("the result exceeds the limit of %d bytes", table.MaxResultBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("encode the result: %w", err)
+	}
+	return dst, nil
+}
+
+func declareFunction[Arguments, Result any](
+	app *App, name string, kind function.Kind, isInternal bool, handler func(*MutationContext, Arguments) (Result, error),
+) {
+	declared, argumentCodec, resultCodec := declareSignature[Arguments, Result](app, name, kind, isInternal)
+	declared.invoke = func(current *run, arguments, dst []byte) (_ []byte, err error) {
 		frame := &struct { // one allocation for all three
 			ctx       MutationContext
 			arguments Arguments
 			result    Result
 		}{}
-		if err := argumentCodec.DecodeArguments(arguments, &frame.arguments); err != nil {
-			return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
+		if err := decodeArguments(argumentCodec, arguments, &frame.arguments); err != nil {
+			return nil, err
 		}
 		frame.ctx.run = current
 		defer func() { frame.ctx.run = nil }() // a later run reuses current
 		if frame.result, err = handler(&frame.ctx, frame.arguments); err != nil {
 			return nil, err
 		}
-		dst, err = resultCodec.AppendJSON(dst, &frame.result)
-		if errors.Is(err, codec.ErrTooLarge) {
-			return nil, function.NewLimitError("the result exceeds the limit of %d bytes", table.MaxResultBytes)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("encode the result: %w", err)
-		}
-		return dst, nil
-	}
-	app.functions[name] = &functionDeclaration{
-		kind: kind, isInternal: isInternal, arguments: validator, legacyArguments: cmp.Or(argumentCodec.BuildLegacyArgumentValidator(), validator), invoke: invoke,
+		return appendResult(resultCodec, dst, &frame.result)
 	}
 }
 
@@ -145,6 +166,9 @@ func (f *boundFunction) CanonicalizeLegacyArguments(arguments []byte) ([]byte, e
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
+	if call.Action != nil {
+		return f.runAction(call)
+	}
 	current := startRun(f.program, call, f.kind)
 	defer current.release()
 	if current.invoke == nil {
@@ -168,14 +192,22 @@ type invocation struct {
 func (r *run) invokeAndRecover() {
 	hasReturned := false
 	defer func() {
-		if recovered := recover(); recovered != nil {
-			r.thrown = newOpaqueError(fmt.Sprintf("panic: %v\n%s", recovered, debug.Stack()))
-		} else if !hasReturned {
-			r.thrown = newOpaqueError(fmt.Sprintf("the function called runtime.Goexit\n%s", debug.Stack()))
+		if thrown := describeUnwinding(recover(), hasReturned); thrown != nil {
+			r.thrown = thrown
 		}
 	}()
 	r.result, r.thrown = r.callee.invokeAndEncode(r, r.call.Arguments)
 	hasReturned = true
+}
+
+// describeUnwinding is for a deferred call. It returns nil unless the function has panicked or called runtime.Goexit.
+func describeUnwinding(recovered any, hasReturned bool) *function.Error {
+	if recovered != nil {
+		return newOpaqueError(fmt.Sprintf("panic: %v\n%s", recovered, debug.Stack()))
+	} else if !hasReturned {
+		return newOpaqueError(fmt.Sprintf("the function called runtime.Goexit\n%s", debug.Stack()))
+	}
+	return nil
 }
 
 func (f *boundFunction) invokeAndEncode(current *run, arguments []byte) (result []byte, thrown *function.Error) {

@@ -11,7 +11,7 @@ import (
 	"github.com/readset/readset/internal/server/schema"
 )
 
-// RunEvery declares the recurring job called name. It runs a mutation at each multiple of interval
+// RunEvery declares the recurring job called name. It runs a mutation or an action at each multiple of interval
 // since the Unix epoch, once in the cluster, for as long as the current app declares it.
 func (a *App) RunEvery(name string, interval time.Duration, mutationName string, arguments any) {
 	schedule, err := recurrence.NewIntervalSchedule(interval)

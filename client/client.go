@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -67,11 +68,12 @@ type Options struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	options   Options
-	servers   *serverList
-	roundTrip atomic.Int64 // a time.Duration: the delay of the last heartbeat, up to hedgeDelay
-	lifetime  context.Context
-	cancel    context.CancelFunc
+	options         Options
+	servers         *serverList
+	roundTrip       atomic.Int64 // a time.Duration: the delay of the last heartbeat, up to hedgeDelay
+	lifetime        context.Context
+	cancel          context.CancelFunc
+	actionTransport *http.Transport
 
 	mutex           sync.Mutex
 	connection      *connection // nil while disconnected
@@ -100,11 +102,12 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		options:       options,
-		servers:       servers,
-		clock:         leaseClock{host: host.NewSystem()},
-		subscriptions: map[uint64]*Subscription{},
-		requests:      map[uint64]*request{},
+		options:         options,
+		servers:         servers,
+		actionTransport: newActionTransport(options),
+		clock:           leaseClock{host: host.NewSystem()},
+		subscriptions:   map[uint64]*Subscription{},
+		requests:        map[uint64]*request{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	go c.maintainConnection()
@@ -117,6 +120,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancel()
+	c.actionTransport.CloseIdleConnections()
 	for _, subscription := range c.subscriptions {
 		subscription.remove(ErrClosed)
 	}

@@ -17,7 +17,7 @@ import (
 
 // FunctionDescription is the answer to a GET of GetFunctionPath.
 type FunctionDescription struct {
-	Kind string `json:"kind"` // protocol.TypeQuery or protocol.TypeMutation
+	Kind string `json:"kind"` // the name of a function.Kind
 }
 
 // GetFunctionPath returns the path that describes a function to a caller who may call it.
@@ -36,7 +36,9 @@ func (s *Server) addRoutes() {
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployGoPath, http.HandlerFunc(s.serveDeploy))
+	s.gateway.HandleActions(s.actions)
 	s.addAdminEndpoints(s.jobs.ListEndpoints())
+	s.addAdminEndpoints(s.variables.ListEndpoints())
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	s.gateway.HandleAdmin("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))

@@ -23,6 +23,7 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/bulk"
@@ -34,9 +35,11 @@ import (
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/redact"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
+	"github.com/readset/readset/internal/server/variable"
 )
 
 const (
@@ -65,11 +68,14 @@ type Config struct {
 	RunMemoryBytes    int   // see cache.Config; it includes scheduler.Config.SubqueryTableBytes
 	// HeartbeatInterval is as in gateway.Config.
 	HeartbeatInterval time.Duration
+	ActionMemoryBytes int // 0 selects action.DefaultMemoryBytes
+	// JobLeaseDuration is job.Config.LeaseDuration.
+	JobLeaseDuration time.Duration
 	// PatchCheckInterval is as in scheduler.Config.
 	PatchCheckInterval uint64
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
-	// DrainDuration is the longest time over which clients are moved away at shutdown.
+	// DrainDuration is the longest time over which clients are moved away at shutdown, and for which actions may continue before that.
 	DrainDuration time.Duration
 	Registry      *prometheus.Registry
 	Logger        *slog.Logger
@@ -84,6 +90,8 @@ type Server struct {
 	catalog   *catalog.Catalog
 	jobs      *job.Runner
 	folder    *fold.Folder
+	actions   *action.Runner
+	variables *variable.Service
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 	dashboard *dashboard.Dashboard
@@ -94,6 +102,7 @@ type Server struct {
 
 // New returns a Server that is listening. The caller must call Run.
 func New(ctx context.Context, config Config) (*Server, error) {
+	config.Logger = slog.New(redact.NewLogHandler(config.Logger.Handler()))
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
@@ -134,13 +143,22 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		BindSystemFunctions: dashboard.BindFunctions,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
-	s.jobs = job.NewRunner(job.Config{Store: config.Store, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.folder = fold.New(fold.Config{
 		Store: config.Store, Cache: s.cache, Transactor: transactor, GetSchema: s.catalog.GetSchema, Registerer: config.Registry, Logger: config.Logger,
 	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, SubqueryTableBytes: subqueryTableBytes,
+	})
+	executor := mutation.NewExecutor(transactor, s.catalog, s.pool)
+	s.variables = &variable.Service{Store: config.Store, Cache: s.cache, Transactor: transactor}
+	s.actions = action.NewRunner(action.Config{
+		Store: config.Store, Cache: s.cache, Catalog: s.catalog, Scheduler: s.scheduler, Executor: executor, Transactor: transactor,
+		MemoryBytes: config.ActionMemoryBytes, Registerer: config.Registry, Logger: config.Logger,
+	})
+	s.jobs = job.NewRunner(job.Config{
+		Store: config.Store, Transactor: transactor, Catalog: s.catalog, Actions: s.actions, LeaseDuration: config.JobLeaseDuration,
+		Registerer: config.Registry, Logger: config.Logger,
 	})
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}
@@ -149,7 +167,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Host:              system,
 		Pool:              s.pool,
 		Scheduler:         s.scheduler,
-		Executor:          mutation.NewExecutor(transactor, s.catalog, s.pool),
+		Executor:          executor,
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
 		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
@@ -200,6 +218,8 @@ func (s *Server) Run(lifetime context.Context) error {
 	tasks.Go(func() error { return s.maintainGoApp(ctx, registration) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.folder.Run(ctx); return nil })
+	tasks.Go(func() error { s.actions.MaintainIdempotentResults(ctx); return nil })
+	go s.variables.MaintainRedaction(ctx) // a read during an outage must not delay the exit
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
 	tasks.Go(func() error { s.member.Run(ctx, s.gateway.DescribeServer); return nil })
@@ -212,6 +232,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	case <-ctx.Done():
 	}
 	stopTasks()
+	s.actions.Shutdown(s.config.DrainDuration)
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
 	return tasks.Wait()
 }

@@ -34,6 +34,8 @@ const (
 	IndexTypes
 	// PrepareNotices means that the participants of a transaction tell each other of their prepares.
 	PrepareNotices
+	// Actions adds actions, jobs with a lease, and variables.
+	Actions
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

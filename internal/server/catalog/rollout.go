@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
@@ -154,6 +155,11 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	signatures, err := next.listSignatures(cmp.Or(r.bundle, active.code))
 	if err != nil {
 		return err
+	}
+	if index := slices.IndexFunc(signatures, func(described signature) bool { return described.getKind().Has(function.Effects) }); index >= 0 {
+		if err := r.checkClusterVersion(clusterversion.Actions, "action "+signatures[index].Name); err != nil {
+			return err
+		}
 	}
 	if r.changes, err = listChanges(&stored.Active, &next, activeSignatures, signatures, active.code); err != nil {
 		return err

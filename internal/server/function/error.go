@@ -1,10 +1,12 @@
 package function
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/redact"
 )
 
 // Error is a failure that a client may see.
@@ -49,6 +51,16 @@ func ToStorageError(err error) *Error {
 		return failure
 	}
 	return NewError(errorcode.Unavailable, "%v", err)
+}
+
+// Redact returns e without the values of variables. It returns e itself if that contains none.
+func (e *Error) Redact() *Error {
+	redacted := *e
+	redacted.Message, redacted.Detail, redacted.Data = redact.Text(e.Message), redact.Text(e.Detail), redact.JSON(e.Data)
+	if redacted.Message == e.Message && redacted.Detail == e.Detail && bytes.Equal(redacted.Data, e.Data) {
+		return e
+	}
+	return &redacted
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -1,4 +1,4 @@
-// Package function is the contract between the code that schedules queries and mutations and the
+// Package function is the contract between the code that schedules functions and the
 // runtimes that execute them.
 package function
 
@@ -55,6 +55,7 @@ type Call struct {
 	SubqueryCache SubqueryCache // may be nil
 	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
 	Coroutine *coroutine.Runner
+	Action    *ActionCall // nil unless the function has Effects
 }
 
 // ClaimObserver learns of the claims that a run reads before the run has ended.
@@ -72,10 +73,10 @@ type Outcome struct {
 	HasSubqueries bool
 }
 
-// Function is one query or mutation. It is safe for concurrent use.
+// Function is one query, mutation or action. It is safe for concurrent use.
 type Function interface {
 	Kind() Kind
-	// IsInternal reports whether only the admin and scheduled mutations may call the function.
+	// IsInternal reports whether only the admin, jobs and other functions may call the function.
 	IsInternal() bool
 	// Version changes when the code or schema that determines the function's results changes.
 	Version() uint64

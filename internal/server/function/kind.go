@@ -9,6 +9,8 @@ type Kind uint8
 const (
 	Query Kind = iota + 1
 	Mutation
+	Action
+	HTTPAction
 )
 
 // Capability is a property that all functions of a Kind share.
@@ -22,6 +24,8 @@ const (
 	Writes
 	// Schedulable means that a job can run the function, once or on a schedule.
 	Schedulable
+	// Effects means that a run can act outside the database, and has no snapshot. Its Call has an ActionCall.
+	Effects
 )
 
 var kinds = [...]struct {
@@ -29,8 +33,10 @@ var kinds = [...]struct {
 	article      string
 	capabilities Capability
 }{
-	Query:    {"query", "a", Pure},
-	Mutation: {"mutation", "a", Writes | Schedulable},
+	Query:      {"query", "a", Pure},
+	Mutation:   {"mutation", "a", Writes | Schedulable},
+	Action:     {"action", "an", Effects | Schedulable},
+	HTTPAction: {"httpAction", "an", Effects},
 }
 
 // Has reports whether the functions of the kind have capability.

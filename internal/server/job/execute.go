@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
@@ -19,6 +20,7 @@ type outcome string
 
 const (
 	outcomeCommitted   outcome = "committed"
+	outcomeLeased      outcome = "leased"      // an action starts, and gets one of the other outcomes later
 	outcomeRescheduled outcome = "rescheduled" // the attempt failed, and another is due
 	outcomeFailed      outcome = "failed"      // the last attempt failed
 	outcomeLost        outcome = "lost"        // to another server or a cancellation
@@ -41,6 +43,7 @@ type attempt struct {
 	schedule        recurrence.Schedule // of job, if it is recurring
 	usedRecurrences *recurrences        // in which schedule was looked up
 	clock           boundedClock        // as of the snapshot of job
+	lease           *lease              // of an action; it is valid only once the transaction has committed
 }
 
 // run returns an error with outcomeRetried.
@@ -54,6 +57,11 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		}
 		err = a.commitJob(ctx)
 	}
+	if err != nil {
+		a.dropLease()
+	} else if a.lease != nil {
+		result = outcomeLeased
+	}
 	if failure := findFailure(err); failure != nil {
 		result, err = a.commitFailure(failure)
 	}
@@ -62,7 +70,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		return result, nil
 	case errors.Is(err, errJobGone):
 		return outcomeLost, nil
-	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated):
+	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.As(err, new(noCapacityError)):
 		a.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
 	return outcomeRetried, err
@@ -143,14 +151,21 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 		return nil, err
 	}
 	// A deploy since the job was scheduled may have changed the function or its arguments.
-	callee, err := function.FindCallable(program, a.job.Function, function.Mutation, true)
+	callee, err := program.FindFunction(a.job.Function)
 	if err != nil {
 		return nil, err
+	}
+	if kind := callee.Kind(); !kind.Has(function.Schedulable) {
+		return nil, function.NewError(errorcode.InvalidRequest, "function %q is %s, not a mutation or an action", a.job.Function, kind.Describe())
 	}
 	call := function.Call{Snapshot: snapshot, Seed: a.seed}
 	if call.Arguments, err = canonicalizeJobArguments(callee, a.job); err != nil {
 		return nil, err
 	}
+	if callee.Kind().Has(function.Effects) {
+		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
+	}
+	a.dropLease() // a deploy has changed the kind
 	result, err := pass.runFunction(callee, &call)
 	if err != nil {
 		return nil, err
@@ -215,19 +230,32 @@ func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
 	if err != nil {
 		return outcomeRetried, err
 	}
-	attributes := []any{"function", failed.Function, "id", failed.ID, "failure_count", failed.FailureCount, "error", failure, function.DetailKey, failure.Detail}
-	if failed.State == jobstore.Failed {
-		a.Logger.Error("a scheduled mutation failed, and is kept until it is retried or canceled", attributes...)
-		return outcomeFailed, nil
+	return a.logFailure(function.Mutation, &failed), nil
+}
+
+// logFailure returns the outcome of the attempt that has made a job of the kind failed or retrying.
+func (r *Runner) logFailure(kind function.Kind, job *jobstore.Job) outcome {
+	attributes := []any{"function", job.Function, "id", job.ID, "failure_count", job.FailureCount, "error", job.Failure, function.DetailKey, job.Failure.Detail}
+	if job.State == jobstore.Failed {
+		r.Logger.Error("a scheduled "+kind.String()+" failed, and is kept until it is retried or canceled", attributes...)
+		return outcomeFailed
 	}
-	a.Logger.Warn("a scheduled mutation failed, and will be retried", append(attributes, "due_time", failed.DueTime)...)
-	return outcomeRescheduled, nil
+	r.Logger.Warn("a scheduled "+kind.String()+" failed, and will be retried", append(attributes, "due_time", job.DueTime)...)
+	return outcomeRescheduled
 }
 
 func (a *attempt) applyFailure(job jobstore.Job, failure *function.Error) jobstore.Job {
-	job.State, job.DueTime = jobstore.Failed, time.Time{}
-	if job.FailureCount < len(a.RetryDelays) {
-		job.State, job.DueTime = jobstore.Retrying, a.getTime().Add(a.RetryDelays[job.FailureCount])
+	if job.FailureCount >= len(a.RetryDelays) {
+		return recordFailure(job, failure, false, time.Time{})
+	}
+	return recordFailure(job, failure, true, a.getTime().Add(a.RetryDelays[job.FailureCount]))
+}
+
+// recordFailure returns job after a failed attempt. retryTime matters only if hasAttemptsLeft.
+func recordFailure(job jobstore.Job, failure *function.Error, hasAttemptsLeft bool, retryTime time.Time) jobstore.Job {
+	job.State, job.DueTime, job.LeaseID = jobstore.Failed, time.Time{}, [16]byte{}
+	if hasAttemptsLeft {
+		job.State, job.DueTime = jobstore.Retrying, retryTime
 	}
 	job.FailureCount++
 	job.Failure, job.FailureTime = failure, time.Now()

@@ -1,4 +1,4 @@
-// Package job runs scheduled mutations.
+// Package job runs scheduled mutations, and scheduled actions under a lease (see lease.go).
 //
 // A job has a key that sorts by due time (see package jobstore). The transaction that runs it reads
 // and deletes that key, so it commits once however many servers try, and never after a cancellation.
@@ -15,7 +15,9 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -27,6 +29,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
@@ -45,6 +48,8 @@ const (
 	// slotIdleTimeout is how long a job keeps its slot while it waits for a commit or a retry. It matters for the jobs
 	// that reach a stalled region before the server knows of the stall.
 	slotIdleTimeout = 500 * time.Millisecond
+	// scanHorizon is how far into the future a scan for due jobs reads.
+	scanHorizon = time.Second
 	// maxSleep bounds the effect of a step of the wall clock.
 	maxSleep = 10 * time.Second
 	// maintenanceInterval is how often a Runner looks for a deploy, and for changes to the failed jobs.
@@ -66,10 +71,13 @@ type Config struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Catalog    Catalog
+	Actions    *action.Runner
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
-	// RetryDelays holds the delay after each failed attempt but the last. nil selects the default.
+	// RetryDelays holds the delay after each failed attempt of a mutation but the last. nil selects the default.
 	RetryDelays []time.Duration
+	// LeaseDuration is the length of the first lease of an action. 0 selects the default.
+	LeaseDuration time.Duration
 }
 
 // Runner runs the jobs that are due.
@@ -92,9 +100,11 @@ type Runner struct {
 	mutex        sync.Mutex
 	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
 	deferredJobs []deferredJob
+	backlogs     map[string][][]byte // by function; see addToBacklog
 
 	// The task of Run owns these fields.
 	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
+	lastHorizon  []byte    // the end of the last scan that stopped at scanHorizon
 	watchedKey   []byte    // the oldest due job at the last look of a standby
 	takeoverTime time.Time // if watchedKey is still the oldest due job then
 	nextLook     time.Time
@@ -107,9 +117,10 @@ func NewRunner(config Config) *Runner {
 	if config.RetryDelays == nil {
 		config.RetryDelays = defaultRetryDelays
 	}
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, firstLeaseDuration)
 	r := &Runner{
 		Config: config, watcher: newWatcher(config.Store), gate: gate{freeCount: getGateCapacity()}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
-		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
+		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string][][]byte{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
 	r.recurrences.Store(&recurrences{isStored: true})
 	r.registerMetrics()
@@ -159,6 +170,10 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 		return err
 	}
 	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize, IgnoresLocks: true}
+	// Each action that has ended leaves a tombstone at the end of its lease. A scan passes those only after a horizon without jobs.
+	if !bytes.Equal(r.lowestKey, r.lastHorizon) {
+		page.Span.End = jobstore.NewTimeBound(time.Now().Add(scanHorizon))
+	}
 	isStandby := r.isStandby()
 	if isStandby {
 		page.Limit = 1
@@ -186,7 +201,9 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 			return nil
 		}
 	}
-	r.lowestKey = results[0].ResumeKey
+	if r.lowestKey = results[0].ResumeKey; r.lowestKey == nil && !bytes.Equal(page.Span.End, jobstore.QueueSpan.End) {
+		r.lowestKey, r.lastHorizon = page.Span.End, page.Span.End
+	}
 	return nil
 }
 
@@ -231,7 +248,14 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool 
 		if a.stopSlotTimer() {
 			<-r.slots
 		}
+		if shortage, lacksCapacity := errors.AsType[noCapacityError](err); lacksCapacity {
+			r.addToBacklog(ctx, shortage.functionName, key)
+			return
+		}
 		r.recordOutcome(key, wasLocked, result, err)
+		if result == outcomeLeased {
+			a.lease.run(ctx)
+		}
 	})
 	return true
 }
@@ -254,7 +278,7 @@ func (r *Runner) recordOutcome(key []byte, wasLocked bool, result outcome, err e
 			r.heartbeats.Do(func() { r.tasks.Go(r.writeHeartbeat) })
 		}
 	}
-	if result == outcomeCommitted {
+	if result == outcomeCommitted || result == outcomeLeased {
 		r.delay.Observe(time.Since(jobstore.GetDueTime(key)).Seconds())
 	}
 	r.releaseClaim(key, result)

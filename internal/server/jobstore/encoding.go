@@ -2,6 +2,7 @@ package jobstore
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,11 +32,15 @@ const (
 	nameColumn
 	// scheduleColumn is the boolean true for Job.HasExactArguments. Release 9c81c87 ignores that, but refuses a further column.
 	scheduleColumn
+	occurrenceTimeColumn
+	leaseIDColumn
 	columnCount
 )
 
 const (
 	recordVersion = 2
+	// leaseRecordVersion adds the state Running and the last two columns. Only a record that needs them has it.
+	leaseRecordVersion = 3
 	// maxFailureBytes bounds the stored message, data and detail of a failure, each.
 	maxFailureBytes = 16 << 10
 )
@@ -57,6 +62,10 @@ func (j *Job) encode() []byte {
 		return value.AppendRow(nil, fields[:])
 	}
 	fields[versionColumn] = value.NewNumber(recordVersion)
+	if j.State == Running || !j.OccurrenceTime.IsZero() {
+		fields[versionColumn] = value.NewNumber(leaseRecordVersion)
+		fields[occurrenceTimeColumn], fields[leaseIDColumn] = encodeTime(j.OccurrenceTime), value.NewString(hex.EncodeToString(j.LeaseID[:]))
+	}
 	fields[stateColumn] = value.NewString(string(j.State))
 	fields[dueTimeColumn], fields[failureTimeColumn] = encodeTime(j.DueTime), encodeTime(j.FailureTime)
 	fields[failureCountColumn] = value.NewNumber(float64(j.FailureCount))
@@ -109,8 +118,8 @@ func DescribeUndecodable(key []byte, cause error) *Job {
 }
 
 func decodePair(pair kv.Pair) (*Job, error) {
-	if version, _ := value.Row(pair.Value).Get(versionColumn); version.Number > recordVersion {
-		return nil, fmt.Errorf("it has format version %v, but this server reads only up to version %d; upgrade it", version.Number, recordVersion)
+	if version, _ := value.Row(pair.Value).Get(versionColumn); version.Number > leaseRecordVersion {
+		return nil, fmt.Errorf("it has format version %v, but this server reads only up to version %d; upgrade it", version.Number, leaseRecordVersion)
 	}
 	var fields [columnCount]value.Value
 	if err := value.Row(pair.Value).Decode(fields[:]); err != nil {
@@ -129,6 +138,12 @@ func decodePair(pair kv.Pair) (*Job, error) {
 	}
 	job.ID, job.Name, job.Schedule = GetID(pair.Key), fields[nameColumn].Text, fields[scheduleColumn].Text
 	job.DueTime, job.FailureTime = decodeTime(fields[dueTimeColumn]), decodeTime(fields[failureTimeColumn])
+	job.OccurrenceTime = decodeTime(fields[occurrenceTimeColumn])
+	leaseID, err := hex.DecodeString(fields[leaseIDColumn].Text)
+	if err != nil {
+		return nil, fmt.Errorf("the lease id: %w", err)
+	}
+	copy(job.LeaseID[:], leaseID)
 	job.FailureCount = int(fields[failureCountColumn].Number)
 	if code := fields[codeColumn].Text; code != "" {
 		job.Failure = &function.Error{Code: errorcode.Code(code), Message: fields[messageColumn].Text, Detail: fields[detailColumn].Text}

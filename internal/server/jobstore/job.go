@@ -1,8 +1,8 @@
-// Package jobstore is the stored form of jobs, which users know as scheduled mutations.
+// Package jobstore is the stored form of jobs, which users know as scheduled mutations and actions.
 //
 //	(queuePrefix, id)              a pending job; its id starts with its due time
 //	(recordPrefix, id)             a job in any other state
-//	(queuePrefix, due time, id)    a marker for a record that is retrying or recurring
+//	(queuePrefix, due time, id)    a marker for a record that is running, retrying or recurring
 //	(failedPrefix, id)             a marker for a record that is failed
 //
 // So the queue sorts by due time, and a job that commits at its first attempt costs one key.
@@ -28,15 +28,16 @@ type State string
 // The states of a job.
 const (
 	Pending   State = "pending"   // no attempt has failed
+	Running   State = "running"   // a server has the lease of an action, which ends at the due time
 	Retrying  State = "retrying"  // an attempt has failed, and another is due
 	Failed    State = "failed"    // it waits for the admin
 	Recurring State = "recurring" // it is declared in the app's code, and stays after each run
 )
 
 // States lists all states.
-var States = []State{Pending, Retrying, Failed, Recurring}
+var States = []State{Pending, Running, Retrying, Failed, Recurring}
 
-// Job is a scheduled mutation.
+// Job is a scheduled mutation or action.
 type Job struct {
 	ID        ID
 	State     State
@@ -53,6 +54,17 @@ type Job struct {
 
 	Name     string // of the recurring job that this is, or is a run of
 	Schedule string // of a recurring job
+	// OccurrenceTime is zero unless the job is a run of a recurring action. It is then the time at which that run was first due.
+	OccurrenceTime time.Time
+	LeaseID        [16]byte // identifies the attempt of a running job, and is zero in any other state
+}
+
+// GetAttemptKey returns a text that is equal in all attempts of the job, and differs between the runs of a recurring job.
+func (j *Job) GetAttemptKey() string {
+	if j.OccurrenceTime.IsZero() {
+		return j.ID.String()
+	}
+	return fmt.Sprintf("%v-%d", j.ID, j.OccurrenceTime.UnixMilli())
 }
 
 // CheckCancelable returns a *function.Error for a recurring job.
@@ -127,6 +139,9 @@ func newPrefixSpan(prefix []byte) kv.Span {
 func GetDueTime(key []byte) time.Time {
 	return time.UnixMicro(int64(kv.GetKeyHead(key[len(queuePrefix):])))
 }
+
+// NewTimeBound returns the position in QueueSpan before all jobs that are due at dueTime or later.
+func NewTimeBound(dueTime time.Time) []byte { return appendTime(queuePrefix, dueTime) }
 
 // IsMarker reports whether a key of QueueSpan or RecordSpan only refers to a record.
 func IsMarker(key []byte) bool {

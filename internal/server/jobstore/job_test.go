@@ -67,8 +67,8 @@ func TestLargeFailureIsTruncated(t *testing.T) {
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
-	_, err := Decode(kv.Pair{Key: getRecordKey(ID{}), Value: []byte("\x01\x23a:b\x07\x02{}\x04\x06")})
-	require.ErrorContains(t, err, "format version 3")
+	_, err := Decode(kv.Pair{Key: getRecordKey(ID{}), Value: []byte("\x01\x23a:b\x07\x02{}\x04\x08")})
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func FuzzDecode(f *testing.F) {

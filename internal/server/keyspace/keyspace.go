@@ -13,6 +13,8 @@ type Area byte
 // The areas. They are stored, so never change or reuse a byte.
 const (
 	BundleChunks      Area = 'b'
+	IdempotentResults Area = 'd'
+	Variables         Area = 'e'
 	RetiredGoVersions Area = 'g' // only earlier releases use it
 	JobHeartbeat      Area = 'h'
 	Imports           Area = 'i'
@@ -28,6 +30,8 @@ const (
 // descriptions has every area, so the compiler refuses a byte that is used twice.
 var descriptions = map[Area]string{
 	BundleChunks:      "bundles",
+	IdempotentResults: "results of idempotency keys",
+	Variables:         "variables",
 	RetiredGoVersions: "retired Go versions",
 	JobHeartbeat:      "job heartbeat",
 	Imports:           "import progress",

@@ -41,6 +41,8 @@ type Request struct {
 	IsIDGenerated bool
 	// Flow is the caller's, and holds new work. The callers without one share a flow.
 	Flow *batch.Flow
+	// Run, if set, replaces callee.Run in each attempt.
+	Run func(callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error)
 }
 
 // Reply is the committed outcome of a request. If the function threw, it wrote nothing.
@@ -189,7 +191,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp, worker *ba
 	}
 	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine}
 	i.hasRun = true
-	outcome, err := i.callee.Run(&call)
+	outcome, err := i.runCallee(&call, at)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -200,6 +202,13 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp, worker *ba
 		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
 	}
 	return outcome.Writes, reply, nil
+}
+
+func (i *invocation) runCallee(call *function.Call, at kv.Stamp) (function.Outcome, error) {
+	if i.request.Run != nil {
+		return i.request.Run(i.callee, call, at)
+	}
+	return i.callee.Run(call)
 }
 
 // recordFailure counts err, and returns toFailure(err).

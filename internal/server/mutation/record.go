@@ -36,9 +36,10 @@ func (r *record) toReply(timestamp kv.Timestamp) (Reply, error) {
 
 // storedError omits function.Error.Detail, which may be large and is only for the log.
 type storedError struct {
-	Code    errorcode.Code `json:"code"`
-	Message string         `json:"message"`
-	Data    []byte         `json:"data,omitempty"`
+	Code               errorcode.Code `json:"code"`
+	Message            string         `json:"message"`
+	Data               []byte         `json:"data,omitempty"`
+	IsApplicationError bool           `json:"application,omitempty"` // matters to an action that repeats the request
 }
 
 func (r *record) encode() []byte {
@@ -47,7 +48,7 @@ func (r *record) encode() []byte {
 		if kind = thrownKind; r.isRefusal {
 			kind = refusedKind
 		}
-		payload, _ = json.Marshal(storedError{r.failure.Code, r.failure.Message, r.failure.Data}) // cannot fail
+		payload, _ = json.Marshal(storedError{r.failure.Code, r.failure.Message, r.failure.Data, r.failure.IsApplicationError}) // cannot fail
 	}
 	encoded := append(make([]byte, 0, recordHeaderBytes+len(payload)), recordFormatVersion)
 	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)
@@ -74,6 +75,6 @@ func decodeRecord(encoded []byte) (record, error) {
 	if err := json.Unmarshal(payload, &stored); err != nil {
 		return record{}, newFailure(err.Error())
 	}
-	decoded.failure = &function.Error{Code: stored.Code, Message: stored.Message, Data: stored.Data}
+	decoded.failure = &function.Error{Code: stored.Code, Message: stored.Message, Data: stored.Data, IsApplicationError: stored.IsApplicationError}
 	return decoded, nil
 }

@@ -12,7 +12,7 @@ import (
 // maxDueYear keeps due times far from overflow.
 const maxDueYear = 9999
 
-// Schedule makes the mutation called name in program run at or after dueTime, if this mutation
+// Schedule makes the mutation or action called name in program run at or after dueTime, if this mutation
 // commits. It returns an id for Cancel.
 func (s *Session) Schedule(program function.Program, name string, arguments []byte, dueTime time.Time) (string, error) {
 	if err := s.checkWritable(); err != nil {
@@ -23,7 +23,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 		return "", s.Abort(err)
 	}
 	if err != nil || !target.Kind().Has(function.Schedulable) {
-		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation", name)
+		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation or action", name)
 	}
 	if arguments, err = target.CanonicalizeArguments(arguments); err != nil {
 		return "", schema.NewRedactedError(err, "cannot schedule %q: args", name)
@@ -42,7 +42,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 	return job.ID.String(), s.write(jobstore.ListWrites(nil, &job)...)
 }
 
-// Cancel removes a scheduled mutation, and reports whether there was one: pending, retrying or failed.
+// Cancel removes a job, and reports whether there was one: pending, running, retrying or failed.
 func (s *Session) Cancel(idText string) (bool, error) {
 	if err := s.checkWritable(); err != nil {
 		return false, err

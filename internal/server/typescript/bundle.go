@@ -1,4 +1,4 @@
-// Package typescript bundles an app directory and runs its queries and mutations.
+// Package typescript bundles an app directory and runs its functions.
 //
 // Each module is bundled with its imports and runs in VMs of its own. So a function's version
 // depends on nothing but that code and the schema, and a run restores only the heap of its module.
@@ -134,6 +134,8 @@ func runBundler(root string, entryPoints []esbuild.EntryPoint, keepsNames bool, 
 		SourcesContent:      esbuild.SourcesContentExclude,
 		LegalComments:       esbuild.LegalCommentsNone,
 		KeepNames:           keepsNames,
+		// See runtime/web/environment.ts. Libraries read NODE_ENV in top-level code, so it keeps the bundler's default.
+		Define: map[string]string{"process.env": "readsetVariables", "process.env.NODE_ENV": `"development"`},
 		// With the second message, the bundler replaces a reference to a class by a throw, even in a closure that runs later.
 		LogOverride: map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError, "class-name-will-throw": esbuild.LogLevelError},
 		Plugins:     append(plugins, esbuild.Plugin{Name: libraryName, Setup: serveLibrary}),

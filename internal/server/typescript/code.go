@@ -59,8 +59,10 @@ type declaration struct {
 	Returns     json.RawMessage     `json:"returns"` // nil if the result is not checked
 	RequestHome *schema.RequestHome `json:"requestHome"`
 	// ClockGranularityMillis is 0 unless the function is a query that may read the clock.
-	ClockGranularityMillis uint64 `json:"clockGranularityMs"`
+	ClockGranularityMillis uint64          `json:"clockGranularityMs"`
+	Policy                 json.RawMessage `json:"policy"` // of an action, or nil
 
+	policy                     function.ActionPolicy
 	validator, resultValidator *schema.Validator
 }
 
@@ -114,43 +116,70 @@ func (c *Code) verifyRequestHomes() error {
 	return nil
 }
 
-// addModule returns the recurring jobs that the module exports, as JSON.
-func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
-	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), seed: sha256.Sum256([]byte(source.Code)), stacks: newStackMapper(source)}
-	var functionsText, schemaText []byte
-	sandbox, err := newInstance(c, loaded, func(i *instance) error {
+// moduleDescription is what a module exports, as JSON.
+type moduleDescription struct{ functions, routes, jobs, schema []byte }
+
+func (c *Code) describeModule(loaded *module, source string, isForActions bool) (described moduleDescription, _ error) {
+	sandbox, err := newInstance(c, loaded, isForActions, func(i *instance) error {
 		var err error
-		if loaded.bytecode, err = i.vm.Compile(moduleFileName, source.Code); err != nil {
+		if loaded.bytecode, err = i.vm.Compile(moduleFileName, source); err != nil {
 			return err
 		}
 		exports, err := i.evaluateModule()
 		if err == nil {
-			functionsText, err = i.describe("describeFunctions", exports)
+			described.functions, err = i.describe("describeFunctions", exports)
 		}
 		if err == nil {
-			jobsText, err = i.describe("describeRecurringJobs", exports)
+			described.routes, err = i.describe("listRoutes", exports)
 		}
-		if err == nil && source.Name == schemaModule {
-			schemaText, err = i.describe("describeSchema", exports)
+		if err == nil {
+			described.jobs, err = i.describe("describeRecurringJobs", exports)
+		}
+		if err == nil && loaded.name == schemaModule {
+			described.schema, err = i.describe("describeSchema", exports)
 		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return described, err
 	}
 	sandbox.vm.Close()
-	if schemaText != nil {
-		if c.definition, err = schema.ParseDefinition(schemaText); err != nil {
-			return nil, fmt.Errorf("module %q: %w", source.Name, err)
+	if err := json.Unmarshal(described.functions, &loaded.functions); err != nil {
+		return described, fmt.Errorf("module %q: %w", loaded.name, err)
+	}
+	return described, nil
+}
+
+// addModule returns the recurring jobs that the module exports, as JSON.
+func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
+	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), seed: sha256.Sum256([]byte(source.Code)), stacks: newStackMapper(source)}
+	described, err := c.describeModule(loaded, source.Code, false)
+	if _, isException := errors.AsType[loadError](err); isException {
+		// The top-level code of a module without queries and mutations may use the globals of actions, such as Headers.
+		var actionErr error
+		described, actionErr = c.describeModule(loaded, source.Code, true)
+		if actionErr != nil || !slices.ContainsFunc(loaded.functions, func(declared declaration) bool { return !declared.Kind.Has(function.Effects) }) {
+			err = actionErr
 		}
 	}
-	if err := json.Unmarshal(functionsText, &loaded.functions); err != nil {
-		return nil, fmt.Errorf("module %q: %w", source.Name, err)
+	if err == nil {
+		err = loaded.addRoutes(described.routes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if described.schema != nil {
+		if c.definition, err = schema.ParseDefinition(described.schema); err != nil {
+			return nil, fmt.Errorf("module %q: %w", source.Name, err)
+		}
 	}
 	for index := range loaded.functions {
 		declared := &loaded.functions[index]
 		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
 			return nil, fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
+		}
+		if declared.policy, err = parseActionPolicy(declared.Policy); err != nil {
+			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.Returns == nil {
 			continue
@@ -162,7 +191,7 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 	if len(loaded.functions) > 0 {
 		c.modules = append(c.modules, loaded)
 	}
-	return jobsText, nil
+	return described.jobs, nil
 }
 
 func (m *module) getFunctionName(index int) string { return m.name + ":" + m.functions[index].Name }
@@ -196,8 +225,10 @@ func (c *Code) ListFunctions() []string {
 func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 	bound := &program{code: c, tables: tables, functions: map[string]*boundFunction{}}
 	for _, loaded := range c.modules {
-		instances := newInstancePool(maxIdleBytes / int64(len(c.modules)))
+		limitBytes := maxIdleBytes / int64(len(c.modules))
+		poolsByEffects := map[bool]*instancePool{false: newInstancePool(limitBytes), true: newInstancePool(limitBytes)} // the VM of an action has more globals
 		for index, declared := range loaded.functions {
+			instances := poolsByEffects[declared.Kind.Has(function.Effects)]
 			name := loaded.getFunctionName(index)
 			bound.functions[name] = &boundFunction{
 				program: bound, module: loaded, index: index, name: name, kind: declared.Kind, instances: instances,

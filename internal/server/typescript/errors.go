@@ -13,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/redact"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
@@ -87,7 +88,7 @@ func (i *instance) describeException(exception *quickjs.Exception) *function.Err
 	parts, _ := description.GetElements()
 	detail, message, data := parts[0], parts[1], parts[2]
 	text, _ := i.vm.GetString(detail)
-	result.Detail = i.module.stacks.mapStack(text)
+	result.Detail = i.module.stacks.mapStack(redact.Text(text))
 	if cause := i.hostErrors[exception.Value]; cause != nil {
 		result.Code, result.Message = cause.Code, cause.Message
 		result.Detail = strings.TrimSpace(cause.Detail + "\n" + result.Detail)

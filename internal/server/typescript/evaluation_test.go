@@ -30,7 +30,7 @@ func encodeJSON(t require.TestingT, value any) string {
 // newEvaluator evaluates expressions in a query. Each run compiles its expression as a module, without the bundler.
 func newEvaluator(t testing.TB) func(expression string) evaluation {
 	query := newTestApp(t, `export const run = query(() => {});`).findFunction("app:run").(*boundFunction)
-	sandbox, err := newInstance(query.program.code, query.module, func(i *instance) error {
+	sandbox, err := newInstance(query.program.code, query.module, false, func(i *instance) error {
 		i.handlers = append(i.handlers, i.vm.NewFunction("handler", 2, func(arguments []quickjs.Value) (_ quickjs.Value, err error) {
 			expression, _ := i.vm.GetString(arguments[1])
 			i.module.bytecode, err = i.vm.Compile(moduleFileName,
@@ -46,7 +46,7 @@ func newEvaluator(t testing.TB) func(expression string) evaluation {
 	require.NoError(t, err)
 	t.Cleanup(sandbox.vm.Close)
 	return func(expression string) (result evaluation) {
-		outcome, err := sandbox.runFunction(query, &function.Call{Arguments: []byte(encodeJSON(t, expression))})
+		outcome, err := sandbox.runFunction(query, &function.Call{Arguments: []byte(encodeJSON(t, expression))}, nil)
 		require.NoError(t, err)
 		if outcome.Thrown != nil {
 			return evaluation{Refusal: outcome.Thrown.Detail}

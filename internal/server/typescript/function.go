@@ -23,6 +23,10 @@ var defaultLimits = quickjs.Limits{
 	RunTime:     5 * time.Second,
 }
 
+// actionHeapBudget keeps waiting actions from using up the heaps of queries and mutations. It only bounds growth between two
+// waits, since package action limits the memory of the actions that wait.
+var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes}
+
 var heapBudgetSetting sync.Once
 
 // SetHeapBudget sets the memory that the large heaps of this process share, but to no less than the limit of one run.
@@ -32,6 +36,7 @@ func SetHeapBudget(limitBytes int64) {
 		budget := defaultLimits.Budget
 		budget.LimitBytes = max(limitBytes, int64(defaultLimits.MemoryBytes))
 		budget.SmallLimitBytes = budget.LimitBytes / 2
+		actionHeapBudget.LimitBytes = defaultLimits.Budget.LimitBytes
 	})
 }
 
@@ -88,22 +93,30 @@ func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) 
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
+	if call.Action != nil {
+		return f.runAction(call)
+	}
 	defer f.program.activeRunCount.Add(-1)
 	if f.program.activeRunCount.Add(1) > maxActiveRunCount {
 		return function.Outcome{}, function.NewError(errorcode.Overloaded,
 			"%d TypeScript functions are running already", maxActiveRunCount)
 	}
+	return f.runInInstance(call, nil)
+}
+
+// runInInstance runs the function in a VM of its pool. state is nil unless the function has effects.
+func (f *boundFunction) runInInstance(call *function.Call, state *actionRun) (function.Outcome, error) {
 	sandbox := f.instances.take()
 	if sandbox == nil {
 		var err error
-		if sandbox, err = newInstance(f.program.code, f.module, (*instance).prepareModule); err != nil {
+		if sandbox, err = newInstance(f.program.code, f.module, state != nil, (*instance).prepareModule); err != nil {
 			// The module loaded before, so the cause is this server's lack of time or memory.
 			return function.Outcome{}, &function.Error{
 				Code: errorcode.Overloaded, Message: fmt.Sprintf("could not start %s", f.name), Detail: err.Error(),
 			}
 		}
 	}
-	outcome, err := sandbox.runFunction(f, call)
+	outcome, err := sandbox.runFunction(f, call, state)
 	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
 		err = function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using", f.name)

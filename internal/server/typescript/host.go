@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/redact"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
@@ -18,20 +19,33 @@ const (
 	maxLogLineBytes = 8 << 10
 )
 
+// hostBuilder collects the functions of a host object.
+type hostBuilder struct {
+	*instance
+	names     []quickjs.Atom
+	functions []quickjs.Value
+}
+
+func (b *hostBuilder) add(name string, parameterCount int, implementation quickjs.HostFunction) {
+	i := b.instance
+	b.names = append(b.names, i.vm.NewAtom(name))
+	b.functions = append(b.functions, i.vm.NewFunction(name, parameterCount, func(arguments []quickjs.Value) (quickjs.Value, error) {
+		result, err := implementation(arguments)
+		if err != nil {
+			err = i.toException(err, nil)
+		}
+		return result, err
+	}))
+}
+
+func (b *hostBuilder) build() quickjs.Value {
+	return b.vm.NewObject(b.vm.NewShape(b.names), b.functions)
+}
+
 // newHost returns the Host of runtime/host.ts.
 func (i *instance) newHost() quickjs.Value {
-	var names []quickjs.Atom
-	var functions []quickjs.Value
-	add := func(name string, parameterCount int, implementation quickjs.HostFunction) {
-		names = append(names, i.vm.NewAtom(name))
-		functions = append(functions, i.vm.NewFunction(name, parameterCount, func(arguments []quickjs.Value) (quickjs.Value, error) {
-			result, err := implementation(arguments)
-			if err != nil {
-				err = i.toException(err, nil)
-			}
-			return result, err
-		}))
-	}
+	builder := &hostBuilder{instance: i}
+	add := builder.add
 	add("get", 3, i.newEnqueuer(operationGet))
 	add("insert", 3, i.newEnqueuer(operationInsert))
 	add("patch", 4, i.newEnqueuer(operationPatch))
@@ -51,6 +65,8 @@ func (i *instance) newHost() quickjs.Value {
 	add("cancel", 1, i.cancelMutation)
 	add("isAuthenticated", 0, i.isAuthenticated)
 	add("getClaim", 1, i.getClaim)
+	add("getVariable", 1, i.getVariable)
+	add("listVariables", 0, i.listVariables)
 	add("getTime", 0, i.getTime)
 	add("isPast", 1, i.isPast)
 	add("getRandom", 0, i.getRandom)
@@ -65,14 +81,21 @@ func (i *instance) newHost() quickjs.Value {
 	add("encodeBase64", 1, i.encodeBase64)
 	add("decodeBase64", 1, i.decodeBase64)
 	add("applyLocale", 5, i.newLocaleFunction())
-	return i.vm.NewObject(i.vm.NewShape(names), functions)
+	return builder.build()
+}
+
+func convertDueTime(milliseconds float64) (time.Time, error) {
+	const maxDateMilliseconds = 8.64e15
+	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
+		return time.Time{}, function.NewUsageError("the time of a scheduled mutation must be a valid date")
+	}
+	return time.UnixMilli(int64(math.Ceil(milliseconds))), nil
 }
 
 func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, error) {
-	const maxDateMilliseconds = 8.64e15
-	milliseconds := arguments[0].GetNumber()
-	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
-		return quickjs.Undefined, function.NewUsageError("the time of a scheduled mutation must be a valid date")
+	dueTime, err := convertDueTime(arguments[0].GetNumber())
+	if err != nil {
+		return quickjs.Undefined, err
 	}
 	name, err := i.readString(arguments[1], "the scheduled function")
 	if err != nil {
@@ -82,7 +105,7 @@ func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, e
 	if err != nil {
 		return quickjs.Undefined, err
 	}
-	id, err := i.session.Schedule(i.function.program, name, text, time.UnixMilli(int64(math.Ceil(milliseconds))))
+	id, err := i.session.Schedule(i.function.program, name, text, dueTime)
 	return i.vm.NewString(id), err
 }
 
@@ -148,6 +171,6 @@ func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {
 	}
 	i.vm.BeginWait()
 	defer i.vm.EndWait()
-	i.code.logger.Log(context.Background(), level, "console", "function", i.function.name, "text", truncate(text, maxLogLineBytes))
+	i.code.logger.Log(context.Background(), level, "console", "function", i.function.name, "text", truncate(redact.Text(text), maxLogLineBytes))
 	return quickjs.Undefined, nil
 }

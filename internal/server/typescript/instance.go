@@ -22,7 +22,9 @@ type instance struct {
 
 	// These values are part of the VM's snapshot.
 	runtime                       quickjs.Value // the exports of runtime/index.ts
+	host                          quickjs.Value // the Host of runtime/host.ts
 	queryContext, mutationContext quickjs.Value
+	actionRuntime, actionContext  quickjs.Value   // of runtime/action/index.ts, in a VM for actions
 	handlers                      []quickjs.Value // parallel to module.functions
 
 	run
@@ -39,7 +41,8 @@ type run struct {
 	call            function.Call
 	snapshot        waitingSnapshot
 	session         *table.Session
-	cursors         []*cursor // nil where closed
+	action          *actionRun // nil unless the function has effects
+	cursors         []*cursor  // nil where closed
 	random          *rand.Rand
 	iteratorResult  quickjs.IteratorResult
 	lastScanPromise quickjs.Value // the next scan recycles it
@@ -49,12 +52,16 @@ type run struct {
 }
 
 // newInstance installs the runtime in a new VM and then calls load, under the limits of a run.
-func newInstance(code *Code, loaded *module, load func(*instance) error) (*instance, error) {
+func newInstance(code *Code, loaded *module, isForActions bool, load func(*instance) error) (*instance, error) {
 	runtimeModules, err := getRuntimeModules()
 	if err != nil {
 		return nil, fmt.Errorf("compile the TypeScript runtime: %w", err)
 	}
-	vm, err := quickjs.New(code.limits)
+	limits := code.limits
+	if isForActions {
+		limits.Budget = actionHeapBudget
+	}
+	vm, err := quickjs.New(limits)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +69,11 @@ func newInstance(code *Code, loaded *module, load func(*instance) error) (*insta
 	err = vm.Run(func() error {
 		if err := i.installRuntime(runtimeModules[mainRuntimeModule]); err != nil {
 			return err
+		}
+		if isForActions {
+			if err := i.installActionRuntime(runtimeModules[actionRuntimeModule]); err != nil {
+				return err
+			}
 		}
 		return i.explainLoadError(load(i))
 	})
@@ -84,7 +96,8 @@ func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
 	}
 	i.vm.SetLazySource(i)
 	i.vm.WatchUndefinedVariables(i.checkUndefinedVariable)
-	contexts, err := i.callRuntime("install", i.newHost())
+	i.host = i.newHost()
+	contexts, err := i.callRuntime("install", i.host)
 	if err != nil {
 		return err
 	}
@@ -110,8 +123,18 @@ func (i *instance) prepareModule() error {
 	if err != nil {
 		return err
 	}
+	routeList, err := i.callRuntime("listRoutes", exports)
+	if err != nil {
+		return err
+	}
+	routes, _ := routeList.GetElements()
 	for _, declared := range i.module.functions {
-		handler, err := i.getProperty(exports, declared.Name)
+		var handler quickjs.Value
+		if declared.Kind == function.HTTPAction {
+			handler, routes = routes[0], routes[1:]
+		} else {
+			handler, err = i.getProperty(exports, declared.Name)
+		}
 		if err == nil {
 			handler, err = i.getProperty(handler, "handler")
 		}
@@ -130,7 +153,11 @@ func (i *instance) getProperty(object quickjs.Value, name string) (quickjs.Value
 
 // callRuntime calls an export of runtime/index.ts.
 func (i *instance) callRuntime(name string, arguments ...quickjs.Value) (quickjs.Value, error) {
-	export, err := i.getProperty(i.runtime, name)
+	return i.callExport(i.runtime, name, arguments...)
+}
+
+func (i *instance) callExport(exports quickjs.Value, name string, arguments ...quickjs.Value) (quickjs.Value, error) {
+	export, err := i.getProperty(exports, name)
 	if err != nil {
 		return quickjs.Undefined, err
 	}
@@ -147,8 +174,8 @@ func (i *instance) describe(name string, argument quickjs.Value) ([]byte, error)
 }
 
 // runFunction implements function.Function.Run, except that it returns the VM's errors as they are.
-func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.Outcome, error) {
-	i.run = run{function: f, call: *call, snapshot: waitingSnapshot{call.Snapshot, i.vm}}
+func (i *instance) runFunction(f *boundFunction, call *function.Call, state *actionRun) (function.Outcome, error) {
+	i.run = run{function: f, action: state, call: *call, snapshot: waitingSnapshot{call.Snapshot, i.vm}}
 	i.call.Snapshot = &i.snapshot
 	i.session = table.Open(&i.call, f.kind)
 	defer func() {
@@ -182,6 +209,9 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 
 // callHandler runs the function until no work is left, and returns its result as JSON.
 func (i *instance) callHandler() ([]byte, error) {
+	if i.action != nil {
+		return i.callActionHandler()
+	}
 	context := i.queryContext
 	if i.function.kind.Has(function.Writes) {
 		context = i.mutationContext

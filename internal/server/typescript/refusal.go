@@ -43,5 +43,11 @@ func (i *instance) checkUndefinedVariable(name string) error {
 	if !slices.Contains(unsupportedGlobals, name) {
 		return nil
 	}
+	switch {
+	case name == "process":
+		return i.refuse(function.NewUsageError("process is not supported, except in the form process.env"))
+	case i.actionRuntime != quickjs.Value{}:
+		return i.refuse(function.NewUsageError("%s is not supported in functions and their modules", name))
+	}
 	return i.refuse(function.NewUsageError("%s is not supported in queries, mutations and their modules", name))
 }

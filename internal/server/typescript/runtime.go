@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"path"
 	"sync"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
@@ -9,14 +10,15 @@ import (
 )
 
 const (
-	runtimeEntryPrefix = libraryName + "/runtime/"
-	mainRuntimeModule  = "index"
+	runtimeEntryPrefix  = libraryName + "/runtime/"
+	mainRuntimeModule   = "index"
+	actionRuntimeModule = "action/index"
 )
 
 // getRuntimeModules compiles the embedded code that hosts a module. The keys are paths in runtime/, without the extension.
 var getRuntimeModules = sync.OnceValues(func() (_ map[string]quickjs.Bytecode, err error) {
 	modules := map[string]quickjs.Bytecode{}
-	for _, name := range []string{mainRuntimeModule, "web/clone", "web/encoding", "web/exception", "web/url"} {
+	for _, name := range []string{mainRuntimeModule, actionRuntimeModule, "action/subtle", "web/clone", "web/encoding", "web/environment", "web/exception", "web/url"} {
 		modules[name], err = compileRuntimeModule(name)
 		if err != nil {
 			return nil, err
@@ -45,9 +47,9 @@ func compileRuntimeModule(name string) (bytecode quickjs.Bytecode, err error) {
 	return bytecode, err
 }
 
-// importWebModule takes the name of a module of runtime/web/, and returns its exports.
+// importWebModule takes the path of a module relative to runtime/web/, and returns its exports.
 func (i *instance) importWebModule(arguments []quickjs.Value) (quickjs.Value, error) {
 	modules, _ := getRuntimeModules() // newInstance has checked the error
 	name, _ := i.vm.GetString(arguments[0])
-	return i.vm.EvaluateSynchronously(modules["web/"+name])
+	return i.vm.EvaluateSynchronously(modules[path.Join("web", name)])
 }

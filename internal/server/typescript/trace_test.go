@@ -100,7 +100,7 @@ func newTracedApp(t *testing.T, sources ...string) *tracedApp {
 	for index, source := range sources {
 		app.queries = append(app.queries, &tracedQuery{boundFunction: app.findFunction(fmt.Sprint("app:q", index)).(*boundFunction), source: source})
 	}
-	app.sandbox, err = newInstance(app.queries[0].program.code, app.queries[0].module, (*instance).prepareModule)
+	app.sandbox, err = newInstance(app.queries[0].program.code, app.queries[0].module, false, (*instance).prepareModule)
 	require.NoError(t, err)
 	t.Cleanup(app.sandbox.vm.Close)
 	app.commitWrites(listInitialWrites()...)
@@ -145,7 +145,7 @@ func (a *tracedApp) refreshQuery(q *tracedQuery) (isPatched bool, _ error) {
 	if !isPatched {
 		snapshot, recorder := &spanSnapshot{memorySnapshot: a.snapshot}, new(patch.Recorder)
 		recorder.Begin(snapshot)
-		outcome, err := a.sandbox.runFunction(q.boundFunction, &function.Call{Arguments: []byte("{}"), Snapshot: snapshot, Recorder: recorder})
+		outcome, err := a.sandbox.runFunction(q.boundFunction, &function.Call{Arguments: []byte("{}"), Snapshot: snapshot, Recorder: recorder}, nil)
 		require.NoError(a.t, err, q.source)
 		q.result, q.spans, q.trace = outcome.Value, snapshot.spans, recorder.AppendTrace(nil)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/server/variablestore"
 )
 
 // creation is one run of Create.
@@ -32,7 +33,7 @@ type creation struct {
 // commit that was acknowledged before the call, and takes no locks.
 func Create(ctx context.Context, client *kvclient.Client, location Location, options Options) (*Manifest, error) {
 	c := &creation{Options: options, client: client, location: location, id: rand.Uint64()}
-	if err := c.checkLocationIsFree(ctx); err != nil {
+	if err := cmp.Or(checkVariablesKey(options.VariablesKey), c.checkLocationIsFree(ctx)); err != nil {
 		return nil, err
 	}
 	var err error
@@ -75,6 +76,9 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.Expiry)
 	}
 	if err := c.writeRequests(ctx, manifest, requests); err != nil {
+		return nil, err
+	}
+	if err := c.addVariables(ctx, manifest); err != nil {
 		return nil, err
 	}
 	contents, err := encodeManifest(manifest)
@@ -124,6 +128,9 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 			return nil, fmt.Errorf("read at timestamp %d: %w", c.stamp.Timestamp, err)
 		}
 		for _, pair := range results[0].Pairs {
+			if variablestore.Span.Contains(pair.Key) {
+				continue // see addVariables
+			}
 			if err := writer.addPair(ctx, pair); err != nil {
 				return nil, err
 			}

@@ -41,7 +41,8 @@ type Manifest struct {
 	// UnrecordedRequestMillis is that of kvclient.RequestFloors.
 	UnrecordedRequestMillis uint64 `json:"unrecordedRequestMillis,omitempty"`
 	// HasLifetimes means that the cluster has had a table whose rows expire.
-	HasLifetimes bool `json:"hasLifetimes,omitempty"`
+	HasLifetimes bool       `json:"hasLifetimes,omitempty"`
+	Variables    *Variables `json:"variables,omitempty"` // nil if there are none
 	// MinClusterVersion is the cluster version that the contents need, or 0.
 	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
 }

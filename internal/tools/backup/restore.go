@@ -36,6 +36,9 @@ func Verify(ctx context.Context, location Location, options Options) (*Manifest,
 	if err != nil {
 		return nil, err
 	}
+	if _, err := manifest.Variables.decrypt(options.VariablesKey); err != nil {
+		return nil, err
+	}
 	return manifest, options.visitChunks(ctx, "verifying chunks", location, slices.Concat(manifest.Chunks, manifest.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
 }
 
@@ -160,6 +163,13 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 		return err
 	}
 	if err := r.visitChunks(ctx, "writing chunks", location, manifest.Chunks, r.writePairs); err != nil {
+		return err
+	}
+	variables, err := manifest.Variables.decrypt(r.VariablesKey)
+	if err == nil {
+		err = r.writePairs(ctx, variables)
+	}
+	if err != nil {
 		return err
 	}
 	for _, chunk := range manifest.RequestChunks {

@@ -31,6 +31,8 @@ type Options struct {
 	AllowsRepeatedRequests bool
 	// RemovalPause is how long after Restore storage keeps the rows that have expired since the backup, and all old versions.
 	RemovalPause time.Duration
+	// VariablesKey encrypts and decrypts the values of variables. If it is empty, they are neither copied nor restored.
+	VariablesKey string
 	// OnProgress is called, one call at a time, whenever a part of a phase is done. It may be nil.
 	OnProgress func(Progress)
 }

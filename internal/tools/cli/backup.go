@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/readset/readset/internal/tools/backup"
 )
+
+const variablesKeyVariable = "READSET_VARIABLES_KEY"
 
 const locationHelp = "LOCATION is a directory, or s3://BUCKET/PREFIX with --s3-endpoint. S3 credentials come from\n" +
 	"AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from ~/.aws/credentials."
@@ -20,6 +23,9 @@ func newBackupCommand() *cobra.Command {
 		manifest, err := backup.Create(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Backed up %s to %v.", describeBackup(manifest), location)
+			if names := manifest.ListOmittedVariables(options.VariablesKey); names != nil {
+				session.printLine("The backup omits the values of these variables, since --variables-key-file is not set: %s", strings.Join(names, " "))
+			}
 		}
 		return err
 	})
@@ -46,6 +52,9 @@ func newRestoreCommand() *cobra.Command {
 		manifest, err := backup.Restore(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Restored %s.", describeBackup(manifest))
+			if names := manifest.ListOmittedVariables(options.VariablesKey); names != nil {
+				session.printLine("Set these variables again with `readset env set`: %s", strings.Join(names, " "))
+			}
 		}
 		if err == nil && manifest.HasLifetimes {
 			session.printLine("Rows that have expired since then are hidden. For the next %v, `readset export --at %d` includes them.", *removalPause, manifest.Timestamp)
@@ -61,6 +70,7 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 	command.Flags().StringVar(&s3.Endpoint, "s3-endpoint", "", "URL of the S3-compatible service")
 	command.Flags().StringVar(&s3.Region, "s3-region", "", "region of the bucket (default: asked of the service)")
 	concurrency := command.Flags().Int("concurrency", backup.DefaultConcurrency, "regions or chunks in progress at once")
+	keyFile := command.Flags().String("variables-key-file", "", "file with the key that encrypts the values of variables (or set "+variablesKeyVariable+"); without it, they are left out")
 	return makeAdminCommand(command, backup.DefaultTimeout, func(session *adminSession, arguments []string) error {
 		if *concurrency < 1 || *concurrency > 256 {
 			return fmt.Errorf("--concurrency must be from 1 to 256, got %d", *concurrency)
@@ -72,7 +82,11 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 		if err != nil {
 			return err
 		}
-		return run(session, location, backup.Options{Concurrency: *concurrency, Timeout: session.timeout, OnProgress: func(progress backup.Progress) {
+		key, err := readSecret(*keyFile, variablesKeyVariable)
+		if err != nil {
+			return fmt.Errorf("--variables-key-file: %w", err)
+		}
+		return run(session, location, backup.Options{VariablesKey: key, Concurrency: *concurrency, Timeout: session.timeout, OnProgress: func(progress backup.Progress) {
 			printing.Do(func() {
 				fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d, %s\n",
 					progress.Phase, progress.DoneCount, progress.TotalCount, humanize.IBytes(uint64(progress.DataBytes)))

@@ -58,8 +58,8 @@ func newRunCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:     "run FUNCTION [JSON]",
-		Short:   "Call a query or mutation and print its value",
-		Long:    "Call a query or mutation and print its value. With - for JSON, the arguments are read from standard input.",
+		Short:   "Call a query, mutation or action and print its value",
+		Long:    "Call a query, mutation or action and print its value. With - for JSON, the arguments are read from standard input.",
 		Example: `  readset run loads:claim '{"id": "load-1", "truck": "truck-7"}'`,
 		RunE: func(command *cobra.Command, positional []string) error {
 			target, arguments, err := flags.prepareCall(command, positional)
@@ -96,7 +96,7 @@ func runFunction(ctx context.Context, target *serverTarget, name string, argumen
 		return nil, err
 	}
 	request := callBody{Call: protocol.Call{Function: name, Arguments: arguments}}
-	if description.Kind == protocol.TypeMutation {
+	if description.Kind != protocol.TypeQuery {
 		request.RequestID = protocol.NewRequestID()
 	}
 	return postCall(ctx, target, "/v1/"+description.Kind, request)
@@ -130,6 +130,9 @@ func postCall(ctx context.Context, target *serverTarget, path string, request ca
 		isInDoubt = !isRefused || refused.cause.Code == errorcode.OutcomeUnknown || isInDoubt && !refused.isStored
 		return err
 	})
+	if err != nil && isInDoubt && path == protocol.ActionPath {
+		return nil, fmt.Errorf("%w: %w", protocol.NewError(errorcode.OutcomeUnknown, "action %s may have had effects, or may still be running", request.Function), err)
+	}
 	if err != nil && isInDoubt && request.RequestID != "" {
 		unknown := protocol.NewError(errorcode.OutcomeUnknown, "mutation %s with requestId %s may have committed", request.Function, request.RequestID)
 		return nil, fmt.Errorf("%w: %w", unknown, err)

@@ -35,6 +35,10 @@ func requireTranscript(t *testing.T, standardInput, transcript string) {
 	t.Helper()
 	for _, step := range strings.Split("\n"+strings.TrimSpace(transcript), "\n$ readset ")[1:] {
 		commandLine, expected, _ := strings.Cut(step, "\n")
+		commandLine, input, hasInput := strings.Cut(commandLine, " <<< ")
+		if input = strings.Trim(input, "'") + "\n"; !hasInput {
+			input = standardInput
+		}
 		arguments := argumentPattern.FindAllString(commandLine, -1)
 		for index, argument := range arguments {
 			arguments[index] = strings.Trim(argument, "'")
@@ -42,7 +46,7 @@ func requireTranscript(t *testing.T, standardInput, transcript string) {
 		var output strings.Builder
 		root := NewRootCommand(Options{})
 		root.SetArgs(arguments)
-		root.SetIn(strings.NewReader(standardInput))
+		root.SetIn(strings.NewReader(input))
 		root.SetOut(&output)
 		root.SetErr(&output)
 		if err := root.ExecuteContext(t.Context()); err != nil {
@@ -56,7 +60,7 @@ func requireTranscript(t *testing.T, standardInput, transcript string) {
 // Each page is followed from top to bottom. A TypeScript block names its file in its first line, and
 // a CSV block after its language.
 func TestDocumentedCommands(t *testing.T) {
-	for _, name := range []string{"functions.md", "schema.md", "import-export.md", "typescript-runtime.md"} {
+	for _, name := range []string{"functions.md", "actions.md", "schema.md", "import-export.md", "typescript-runtime.md"} {
 		page, err := os.ReadFile("../../../docs/" + name)
 		require.NoError(t, err)
 		t.Run(name, func(t *testing.T) {

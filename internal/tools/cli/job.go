@@ -25,7 +25,7 @@ import (
 )
 
 func newJobCommand() *cobra.Command {
-	group := newGroupCommand("job", "List, retry and cancel scheduled mutations", newJobListCommand(),
+	group := newGroupCommand("job", "List, retry and cancel scheduled mutations and actions", newJobListCommand(),
 		newJobChangeCommand("retry", "Run failed jobs again, on the current code", job.RetryPath, "Retried"),
 		newJobChangeCommand("cancel", "Delete jobs without running them", job.CancelPath, "Canceled"))
 	group.Aliases = []string{"jobs"}
@@ -36,7 +36,7 @@ func newJobListCommand() *cobra.Command {
 	var flags targetFlags
 	command := &cobra.Command{Use: "list", Short: "List the jobs that have not committed, and the recurring ones", Args: cobra.NoArgs}
 	flags.register(command)
-	state := command.Flags().String("state", "", "list only jobs that are pending, retrying, failed or recurring")
+	state := command.Flags().String("state", "", "list only jobs that are pending, running, retrying, failed or recurring")
 	functionName := command.Flags().String("function", "", "list only the jobs of this function")
 	limit := command.Flags().Uint("limit", 100, "most jobs to list; 0 lists all")
 	isJSON := command.Flags().Bool("json", false, "print a line of JSON for each job, with its whole arguments and error")

@@ -86,7 +86,7 @@ ID…
 `+recurringID+`  recurring  …-02-29T00:00:00Z  0         jobs:repair  {}    leap day: 0 0 29 2 * UTC
 `+pendingID+`  pending    2999-01-01T00:00:00Z  0         jobs:repair  {}    -
 $ readset job list --state done
-readset: invalid_request: the state must be one of ["pending" "retrying" "failed" "recurring"], got "done"
+readset: invalid_request: the state must be one of ["pending" "running" "retrying" "failed" "recurring"], got "done"
 $ readset job cancel
 readset: expected either job ids or --failed; usage: …
 $ readset job cancel `+first.ID+` --function jobs:send

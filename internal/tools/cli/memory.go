@@ -21,7 +21,7 @@ const minMemoryBudget byteSize = 1 << 30
 type memoryFlags struct {
 	total, cache byteSize
 	clients      byteSize // of a server
-	runs         byteSize // of a server, for rows and again for TypeScript heaps; it has no flag
+	runs         byteSize // of a server, for rows, again for TypeScript heaps, and again for actions; it has no flag
 }
 
 func (m *memoryFlags) register(command *cobra.Command, cacheUsage string) {

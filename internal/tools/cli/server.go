@@ -59,6 +59,7 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 		return config, err
 	}
 	config.CacheBytes, config.ClientMemoryBytes, config.RunMemoryBytes = int(f.memory.cache), int(f.memory.clients), int(f.memory.runs)
+	config.ActionMemoryBytes = int(f.memory.runs)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)
 	}

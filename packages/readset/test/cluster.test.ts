@@ -4,10 +4,13 @@ import { setTimeout } from "node:timers/promises";
 import { v7 } from "uuid";
 import type { ResultOf } from "readset/client";
 import { api } from "./api";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
 import { loadPackageCopy } from "./support/package-copy";
+import { servePage } from "./support/page";
 import { startProxy } from "./support/proxy";
+import { startMockService } from "./support/service";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
@@ -33,6 +36,53 @@ test("types are inferred from the functions, and the server checks them too", as
   // @ts-expect-error: list is a string
   const group = client.subscribeGroup({ tasks: [api.tasks.list, { list: 1 }], viewer: [api.tasks.viewer, {}] });
   assert.equal((await waitUntil(() => group.getState().error)).code, "invalid_arguments");
+});
+
+test("an action runs as the client's user, and its error reaches the client", async (t) => {
+  const service = await startMockService(t);
+  const client = createClient(t, { urls: cluster.urls, getToken: () => cluster.signToken("ada") });
+  const reply: Promise<{ value: string }> = client.action(api.actions.relay, { url: service.url });
+  const { body, response } = await service.receive();
+  response.end(`hello ${body}`);
+  assert.deepEqual(await reply, { value: "hello ada" });
+
+  const refusal = client.action(api.actions.relay, { url: service.url });
+  (await service.receive()).response.writeHead(503).end();
+  await assert.rejects(refusal, { code: "function_error", message: "refused", data: { status: 503 } });
+  // @ts-expect-error: put is a mutation
+  await assert.rejects(client.action(api.tasks.put, { id: "a", list: "a", rank: 1 }), { code: "invalid_request" });
+  assert.equal(service.requests.length, 0);
+});
+
+test("an action waits for a connection, and is not repeated when its answer is lost", async (t) => {
+  const [service, proxy] = [await startMockService(t), await startProxy(cluster.urls[0]!)];
+  t.after(() => proxy.close());
+  proxy.setDown(true);
+  const client = createClient(t, { urls: proxy.url });
+  const callRelay = (options = {}) => client.action(api.actions.relay, { url: service.url }, options);
+  await assert.rejects(callRelay({ signal: AbortSignal.timeout(10) }), { name: "TimeoutError" });
+  const lost = assert.rejects(callRelay(), { code: "outcome_unknown" });
+  proxy.setDown(false);
+  await service.receive();
+  proxy.setDown(true);
+  proxy.setDown(false);
+  await lost;
+  assert.equal(service.requests.length, 0);
+
+  const closed = assert.rejects(callRelay(), { code: "outcome_unknown" });
+  await service.receive();
+  client.close();
+  await closed;
+});
+
+test("a page of another origin calls an action with useAction", NEEDS_BROWSER, async (t) => {
+  const [service, browser] = [await startMockService(t), await launchBrowser()];
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.goto(`${await servePage(t, "action.tsx")}/?url=${cluster.urls[0]}&service=${service.url}`);
+  await page.getByText("Relay").click();
+  (await service.receive()).response.end("relayed answer");
+  await page.getByText("relayed answer").waitFor();
 });
 
 test("a generated request id has the declared home, and another client can repeat it", async (t) => {

@@ -71,6 +71,12 @@ func (vm *VM) GetResult(v Value) (Value, error) {
 	return result, err
 }
 
+// IsPending reports whether v is a promise that is not settled.
+func (v Value) IsPending() bool {
+	_, err := getOutcome(v)
+	return errors.Is(err, ErrPending)
+}
+
 func getOutcome(v Value) (Value, error) {
 	if !v.hasClass(engine.EJS_CLASS_PROMISE) {
 		return v, nil

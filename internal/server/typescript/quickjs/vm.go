@@ -49,14 +49,15 @@ const (
 // VM is one JavaScript heap. It is not safe for concurrent use.
 type VM struct {
 	*resources
-	limits   Limits
-	cleanup  runtime.Cleanup
-	pinner   runtime.Pinner
-	watchdog *watchdog
-	runtime  uintptr
-	context  uintptr
-	snapshot []byte
-	isBroken bool
+	limits            Limits
+	cleanup           runtime.Cleanup
+	pinner            runtime.Pinner
+	watchdog          *watchdog
+	runtime           uintptr
+	context           uintptr
+	snapshot          []byte
+	isBroken          bool
+	isSnapshotDropped bool
 	// touchedBytes is the longest prefix of the arena that an earlier run has used.
 	touchedBytes int
 	// smallChargeBytes is what the run in progress has drawn on MemoryBudget.SmallLimitBytes.
@@ -152,7 +153,7 @@ func (vm *VM) Close() {
 
 // IsReusable reports whether the VM should run again. If not, close it.
 func (vm *VM) IsReusable() bool {
-	return !vm.isBroken && vm.borrowedBytes == 0
+	return !vm.isBroken && vm.borrowedBytes == 0 && !vm.isSnapshotDropped
 }
 
 // GetResidentBytes estimates the memory of a reusable VM.
@@ -223,6 +224,18 @@ func (vm *VM) BeginWait() {
 
 // EndWait resumes counting run time.
 func (vm *VM) EndWait() { vm.watchdog.isWaiting.Store(false) }
+
+// Suspend calls wait, which must not use the VM, with the watchdog's timer stopped. The run time then starts again at 0.
+func (vm *VM) Suspend(wait func()) {
+	if vm.watchdog.stop() {
+		panic(abort{ErrTimeout})
+	}
+	wait()
+	vm.watchdog.start()
+}
+
+// DropSnapshot frees the snapshot, which halves the memory of a small VM. The current run is then the last.
+func (vm *VM) DropSnapshot() { vm.snapshot, vm.isSnapshotDropped = nil, true }
 
 // getVM returns the VM that an engine callback belongs to.
 func getVM(context uintptr) *VM {

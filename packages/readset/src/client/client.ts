@@ -1,9 +1,10 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
+import { runAction } from "./actions.js";
 import { ClusterStorage, hashServerUrls } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
 import { callIsolated, createAbortError, createIdentityChangeError, ReadsetError, toError } from "./errors.js";
-import { createIdentity, type Auth, type Identity } from "./identity.js";
+import { createIdentity, isSameUser, type Auth, type Identity } from "./identity.js";
 import { checkMaxStaleness } from "./lease.js";
 import { MutationQueue } from "./mutations.js";
 import { OptimisticLayer, type OptimisticStore } from "./optimistic.js";
@@ -25,6 +26,7 @@ import { Tab } from "./tab.js";
 import type { GetToken } from "./token.js";
 import {
   getFunctionName,
+  type ActionReference,
   type ArgsOf,
   type ConnectionState,
   type GroupQueries,
@@ -99,6 +101,8 @@ export class ReadsetClient {
   readonly #paginators = new Set<{ reset(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
+  /** Has a controller for each action in progress, which `close` aborts. */
+  readonly #actions = new Set<AbortController>();
   #state: ConnectionState;
   /** Computed on demand, since the queue may be long. */
   #pendingMutations: readonly PendingMutation[] | undefined;
@@ -270,6 +274,31 @@ export class ReadsetClient {
     });
   }
 
+  /**
+   * Runs an action at most once. It is not stored, and not ordered with this client's other calls. If its answer is
+   * lost, or `signal` aborts after it was sent, the error is `outcome_unknown`, and the action may continue.
+   */
+  async action<Action extends ActionReference>(
+    action: Action,
+    ...[args, options]: WithArgs<Action, ArgsOf<Action>, [options?: QueryOptions]>
+  ): Promise<{ value: ResultOf<Action> }> {
+    const call = this.#admitRequest(action, args, options?.signal);
+    const [identity, lifetime] = [this.#identity, new AbortController()];
+    const findTarget = () => {
+      this.#checkOpen();
+      if (this.#identity.key === undefined) return undefined;
+      if (!isSameUser(identity, this.#identity)) throw createIdentityChangeError();
+      return this.#connection.actionTarget;
+    };
+    this.#actions.add(lifetime);
+    try {
+      const signals = options?.signal ? [options.signal, lifetime.signal] : [lifetime.signal];
+      return (await runAction(call, findTarget, signals)) as { value: ResultOf<Action> };
+    } finally {
+      this.#actions.delete(lifetime);
+    }
+  }
+
   /** Returns the current user's mutations that have no answer yet, oldest first. */
   getPendingMutations(): readonly PendingMutation[] {
     return (this.#pendingMutations ??= this.#mutations.listPending(this.#identity));
@@ -329,6 +358,7 @@ export class ReadsetClient {
     this.#registry.close();
     const cause = new ReadsetError("closed", "the client is closed");
     this.#queries.rejectAll(cause);
+    for (const lifetime of this.#actions) lifetime.abort(cause);
     this.#mutations.close(cause);
   }
 

@@ -1,3 +1,4 @@
+import type { ActionTarget } from "./actions.js";
 import { getBackoffMs } from "./backoff.js";
 import { DIAL_TIMEOUT_MS, Dialer, HEDGE_DELAY_MS } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
@@ -108,6 +109,10 @@ export class Connection {
 
   get isConnected(): boolean {
     return this.#attempt?.connectedAt !== undefined;
+  }
+
+  get actionTarget(): ActionTarget | undefined {
+    return this.isConnected ? { url: this.url, token: this.#attempt!.token } : undefined;
   }
 
   /** The connection is open, but its lease has expired. */

@@ -10,6 +10,7 @@ export { createRequestId } from "./protocol.js";
 export { createSingleProcessStorage, type MutationStorage } from "./storage.js";
 export type { GetToken } from "./token.js";
 export type {
+  ActionReference,
   ArgsOf,
   ConnectionState,
   MutationReference,

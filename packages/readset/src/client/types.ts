@@ -4,6 +4,7 @@ import type { ReadsetError } from "./errors.js";
 /** A typed reference from `createApi`, or a plain "module:export" name, as for a Go function. */
 export type QueryReference = FunctionReference<"query"> | string;
 export type MutationReference = FunctionReference<"mutation"> | string;
+export type ActionReference = FunctionReference<"action"> | string;
 
 export type ArgsOf<Reference> = Reference extends FunctionReference
   ? NonNullable<Reference["types"]>["args"]

@@ -11,7 +11,7 @@ import {
   useSyncExternalStore,
   type ReactNode,
 } from "react";
-import type { MutationOptions, ReadsetClient } from "../client/client.js";
+import type { MutationOptions, QueryOptions, ReadsetClient } from "../client/client.js";
 import type { OptimisticStore } from "../client/optimistic.js";
 import {
   FIRST_PAGE_STATE,
@@ -24,6 +24,7 @@ import {
 import { stringifyCanonical } from "../client/protocol.js";
 import {
   getFunctionName,
+  type ActionReference,
   type ArgsOf,
   type ConnectionState,
   type GroupQueries,
@@ -117,6 +118,19 @@ export function usePaginatedQuery<Query extends PaginatedQueryReference>(
   const state = useStoreState(store);
   const loadMore = useCallback((numItems: number) => store.getSubscription()?.loadMore(numItems), [store]);
   return useMemo(() => ({ ...state, loadMore }), [state, loadMore]);
+}
+
+/** Returns a stable function that runs the action, as `ReadsetClient.action` does. */
+export function useAction<Action extends ActionReference>(
+  action: Action,
+): (...rest: WithArgs<Action, ArgsOf<Action>, [options?: QueryOptions]>) => Promise<{ value: ResultOf<Action> }> {
+  const client = useReadset();
+  const functionName = getFunctionName(action);
+  return useCallback(
+    (...[args, options]) =>
+      client.action(functionName, args as Record<string, unknown>, options) as Promise<{ value: ResultOf<Action> }>,
+    [client, functionName],
+  );
 }
 
 /** Returns a stable function that runs the mutation. `optimisticUpdate` may be a new function on each render. */

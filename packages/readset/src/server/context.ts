@@ -30,27 +30,28 @@ export interface Auth {
   getUserIdentity(): Promise<UserIdentity | null>;
 }
 
-/** A mutation, as a reference or as "module:export". */
-export type ScheduledFunction<Args> = FunctionReference<"mutation", Args> | string;
+/** A mutation or an action, as a reference or as "module:export". */
+export type ScheduledFunction<Args> = FunctionReference<"mutation" | "action", Args> | string;
 
 /**
- * Scheduling is part of the transaction: it takes effect only if the mutation commits. A scheduled
- * mutation that fails is retried, and then kept for the admin.
+ * In a mutation, scheduling takes effect only if the mutation commits. In an action, each call commits by itself.
+ * A scheduled mutation commits at most once, and a scheduled action runs at least once. A job that fails is retried,
+ * and then kept for the admin.
  */
 export interface Scheduler {
-  /** Runs a mutation once, `delayMilliseconds` from now. Returns an id for `cancel`. */
+  /** Runs a function `delayMilliseconds` from now. Returns an id for `cancel`. */
   runAfter<Args extends object>(
     delayMilliseconds: number,
-    mutation: ScheduledFunction<Args>,
+    callee: ScheduledFunction<Args>,
     args?: NoInfer<Args>,
   ): Promise<string>;
-  /** Runs a mutation once at `time`, a Date or milliseconds since the Unix epoch. */
+  /** Runs a function at `time`, a Date or milliseconds since the Unix epoch. */
   runAt<Args extends object>(
     time: number | Date,
-    mutation: ScheduledFunction<Args>,
+    callee: ScheduledFunction<Args>,
     args?: NoInfer<Args>,
   ): Promise<string>;
-  /** Returns whether there was such a mutation: waiting to run, or failed. */
+  /** Returns whether there was such a job: waiting to run, running, or failed. */
   cancel(id: string): Promise<boolean>;
 }
 
@@ -76,4 +77,30 @@ export interface QueryCtx {
 export interface MutationCtx extends QueryCtx {
   readonly db: DatabaseWriter;
   readonly scheduler: Scheduler;
+}
+
+/** An action has no `db`. Each of its calls has the action's caller, may name an internal function, and stands alone. */
+export interface ActionCtx {
+  readonly auth: Auth;
+  readonly scheduler: Scheduler;
+  /** Equal in all attempts of a scheduled action, and so an idempotency key. Undefined if no job runs the action. */
+  readonly jobId: string | undefined;
+  /** The query sees every commit that precedes the call. */
+  runQuery<Args extends object, Result = any>(
+    query: FunctionReference<"query", Args, Result> | string,
+    args?: NoInfer<Args>,
+  ): Promise<Result>;
+  /**
+   * Runs one transaction. If the mutation has committed with this `idempotencyKey` and caller in the last 7 days, it
+   * does not run, and the call returns the earlier result.
+   */
+  runMutation<Args extends object, Result = any>(
+    mutation: FunctionReference<"mutation", Args, Result> | string,
+    args?: NoInfer<Args>,
+    options?: { idempotencyKey?: string | undefined },
+  ): Promise<Result>;
+  runAction<Args extends object, Result = any>(
+    action: FunctionReference<"action", Args, Result> | string,
+    args?: NoInfer<Args>,
+  ): Promise<Result>;
 }

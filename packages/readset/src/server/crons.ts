@@ -19,14 +19,14 @@ export type RecurringJob = { name: string; functionName: string; args: object } 
 
 /** The recurring jobs of an app. A deploy starts those that a module exports, and stops all others. */
 export interface Crons {
-  /** Runs a mutation at each multiple of `interval` since the Unix epoch. */
+  /** Runs a mutation or an action at each multiple of `interval` since the Unix epoch. */
   interval<Args extends object>(
     name: string,
     interval: Interval,
     mutation: ScheduledFunction<Args>,
     args?: NoInfer<Args>,
   ): void;
-  /** Runs a mutation at the times that match `schedule`, such as "0 6 * * 1-5". */
+  /** Runs a mutation or an action at the times that match `schedule`, such as "0 6 * * 1-5". */
   cron<Args extends object>(
     name: string,
     schedule: CronSchedule,

@@ -1,4 +1,4 @@
-import type { MutationCtx, QueryCtx } from "./context.js";
+import type { ActionCtx, MutationCtx, QueryCtx } from "./context.js";
 import { refuse, refuseExtraArguments } from "./options.js";
 import type { FunctionKind, RegisteredFunction, Visibility } from "./reference.js";
 import {
@@ -22,6 +22,7 @@ export interface FunctionDefinition<
   readonly returns: ValidatorDescription | undefined;
   readonly requestHome: RequestHome | undefined;
   readonly clockGranularityMs: number | undefined;
+  readonly policy: { timeoutMs: unknown; retry: unknown } | undefined;
   readonly handler: (ctx: never, args: never) => unknown;
 }
 
@@ -29,6 +30,16 @@ export interface FunctionDefinition<
 export interface RequestHome<ArgumentName extends string = string> {
   readonly table: string;
   readonly args: readonly ArgumentName[];
+}
+
+/** How a scheduled action is repeated after it throws or times out. The delay doubles after each attempt. */
+export interface RetryPolicy {
+  /** Counts the first attempt too. The default is 10. */
+  readonly maxAttempts?: number;
+  /** The default is 1 second. */
+  readonly initialBackoffMs?: number;
+  /** The default is 10 minutes. */
+  readonly maxBackoffMs?: number;
 }
 
 /** What a caller receives when a handler returns `T`: JSON has no `undefined`. */
@@ -63,6 +74,9 @@ export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx
         requestHome?: [Kind, V] extends ["mutation", "public"] ? RequestHome<NoInfer<keyof Args & string>> : never;
         /** Lets a query read `Date.now()`, rounded down to a multiple of this. It runs again at each multiple. */
         clockGranularityMs?: Kind extends "query" ? number : never;
+        /** The longest time of one run. The default is 10 minutes, and the limit 1 hour. */
+        timeoutMs?: Kind extends "action" ? number : never;
+        retry?: Kind extends "action" ? RetryPolicy : never;
         handler: (ctx: Ctx, args: InferFields<Args>) => Result;
       }
     | ((ctx: Ctx) => Result),
@@ -95,12 +109,23 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   return (definition, ...extra: []) => {
     refuseExtraArguments(kind, extra);
     const options = typeof definition === "function" ? { handler: definition } : definition;
-    const { args = {}, returns, requestHome, clockGranularityMs, handler, ...unknownOptions } = options;
-    if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
+    const {
+      args = {},
+      returns,
+      requestHome,
+      clockGranularityMs,
+      timeoutMs,
+      retry,
+      handler,
+      ...unknownOptions
+    } = options;
+    if (typeof handler !== "function") throw new TypeError(`${kind}() needs a handler function`);
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
       refuse(`unknown ${kind} option "${unknownOption}": expected "args", "returns" or "handler"`);
     }
+    const hasPolicy = timeoutMs !== undefined || retry !== undefined;
+    if (hasPolicy && kind !== "action") refuse('only an action can have a "timeoutMs" or a "retry"');
     return {
       isReadsetFunction: true,
       kind,
@@ -109,6 +134,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       returns: returns && describeRequired(returns, '"returns"'),
       requestHome: describeRequestHome(requestHome, kind === "mutation" && visibility === "public"),
       clockGranularityMs: describeClockGranularity(clockGranularityMs, kind),
+      policy: hasPolicy ? { timeoutMs, retry } : undefined,
       handler,
     } satisfies FunctionDefinition<Kind, V>;
   };
@@ -128,3 +154,9 @@ export const internalMutation = /* @__PURE__ */ createBuilder<"mutation", "inter
   "mutation",
   "internal",
 );
+
+/** Defines a function that can call other services. A client's call runs at most once, and a job's at least once. */
+export const action = /* @__PURE__ */ createBuilder<"action", "public", ActionCtx>("action", "public");
+
+/** Defines an action that only the admin, the scheduler and other actions can call. */
+export const internalAction = /* @__PURE__ */ createBuilder<"action", "internal", ActionCtx>("action", "internal");

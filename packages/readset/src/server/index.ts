@@ -9,11 +9,20 @@
  */
 export interface Register {}
 
-export type { Auth, MutationCtx, QueryCtx, Scheduler, UserIdentity } from "./context.js";
+export type { ActionCtx, Auth, MutationCtx, QueryCtx, Scheduler, UserIdentity } from "./context.js";
 export { cronJobs, type Crons, type CronSchedule, type Interval } from "./crons.js";
 export type { DatabaseReader, DatabaseWriter, FilterBuilder, Query, RangeBuilder, TableQuery } from "./database.js";
 export { ApplicationError } from "./errors.js";
-export { internalMutation, internalQuery, mutation, query } from "./functions.js";
+export {
+  action,
+  internalAction,
+  internalMutation,
+  internalQuery,
+  mutation,
+  query,
+  type RetryPolicy,
+} from "./functions.js";
+export { httpAction, httpRouter, type HttpAction, type HttpRouter, type Route } from "./http.js";
 export type { AggregateQuery, GeoPoint, GeoRectangle, RankedQuery } from "./indexes.js";
 export type { DataModel, Key, NewRow, Row, TableName } from "./model.js";
 export { paginationOptsValidator, type PaginationOptions, type PaginationResult } from "./pagination.js";

@@ -1,8 +1,8 @@
-export type FunctionKind = "query" | "mutation";
+export type FunctionKind = "query" | "mutation" | "action";
 
 export type Visibility = "public" | "internal";
 
-/** What `query`, `mutation` and their internal variants return. */
+/** What `query`, `mutation`, `action` and their internal variants return. */
 export interface RegisteredFunction<
   Kind extends FunctionKind = FunctionKind,
   V extends Visibility = Visibility,

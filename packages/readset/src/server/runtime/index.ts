@@ -1,9 +1,10 @@
 // The server evaluates this module in every VM, before the app's own code, and calls its exports.
 
-import type { MutationCtx, QueryCtx, ScheduledFunction, Scheduler } from "../context.js";
+import type { MutationCtx, QueryCtx } from "../context.js";
 import type { CronsDefinition } from "../crons.js";
 import { APPLICATION_ERROR_MARKER, ApplicationError } from "../errors.js";
 import type { FunctionDefinition } from "../functions.js";
+import type { RouterDefinition } from "../http.js";
 import { refuseExtraArguments } from "../options.js";
 import type { Schema } from "../schema.js";
 import { installGlobals } from "./globals.js";
@@ -11,6 +12,7 @@ import type { Host } from "./host.js";
 import { createAuth } from "./identity.js";
 import { formatValue } from "./platform.js";
 import { createQueryFactory } from "./query.js";
+import { createScheduler, getFunctionName } from "./scheduler.js";
 
 export { refuseBigInts } from "./globals.js";
 export { copyFields, copyKey, stringify } from "./values.js";
@@ -26,7 +28,7 @@ export function install(host: Host): [QueryCtx, MutationCtx] {
   const db = { get, query, insert, patch, replace, delete: host.delete };
   const runQuery: QueryCtx["runQuery"] = async (callee, args, ...extra: []) => {
     refuseExtraArguments("runQuery", extra);
-    return host.runQuery(typeof callee === "string" ? callee : callee?.functionName, args ?? {});
+    return host.runQuery(getFunctionName(callee), args ?? {});
   };
   const isPast: QueryCtx["isPast"] = (time, ...extra: []) => {
     refuseExtraArguments("isPast", extra);
@@ -38,32 +40,22 @@ export function install(host: Host): [QueryCtx, MutationCtx] {
   ];
 }
 
-function createScheduler(host: Host): Scheduler {
-  async function runAt(time: number | Date, mutation: ScheduledFunction<never>, args: object = {}, ...extra: []) {
-    refuseExtraArguments("runAt", extra);
-    return host.schedule(Number(time), typeof mutation === "string" ? mutation : mutation.functionName, args);
-  }
-  return {
-    runAt,
-    runAfter(delayMilliseconds, mutation, args, ...extra: []) {
-      refuseExtraArguments("runAfter", extra);
-      return runAt(host.getTime() + Number(delayMilliseconds), mutation as ScheduledFunction<never>, args);
-    },
-    async cancel(id, ...extra: []) {
-      refuseExtraArguments("cancel", extra);
-      return host.cancel(id);
-    },
-  } as Scheduler;
-}
-
 /** Lists the functions among a module's exports. */
 export function describeFunctions(module: Record<string, FunctionDefinition | undefined>) {
   return Object.entries(module).flatMap(([name, definition]) => {
     if (definition?.isReadsetFunction !== true) return [];
-    const { kind, visibility, argumentFields, returns, requestHome, clockGranularityMs } = definition;
+    const { kind, visibility, argumentFields, returns, requestHome, clockGranularityMs, policy } = definition;
     const argumentType = { type: "object", fields: argumentFields };
-    return [{ name, kind, visibility, arguments: argumentType, returns, requestHome, clockGranularityMs }];
+    return [{ name, kind, visibility, arguments: argumentType, returns, requestHome, clockGranularityMs, policy }];
   });
+}
+
+/** Lists the routes of the router that is the module's default export. Their JSON form omits the handlers. */
+export function listRoutes(module: { default?: RouterDefinition }) {
+  const routes = module.default?.readsetRoutes;
+  return Array.isArray(routes)
+    ? routes.map((route) => ({ ...route, toJSON: () => ({ ...route, handler: null }) }))
+    : [];
 }
 
 /** Lists the recurring jobs among a module's exports, one of which may have several names. */

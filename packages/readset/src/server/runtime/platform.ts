@@ -6,6 +6,7 @@ const WEB_GLOBALS = {
   encoding: ["TextEncoder", "TextDecoder", "atob", "btoa"],
   clone: ["structuredClone"],
   exception: ["DOMException"],
+  environment: ["readsetVariables"],
 };
 
 /** Defines a property as built-ins are defined, which is not enumerable. */
@@ -55,7 +56,12 @@ function createCrypto(host: Host): object {
       bytes.set(bytes.map(() => getRandomInteger(256)));
       return array;
     },
-    subtle: createMethodStubs((name) => () => host.refuse(`crypto.subtle.${name}() is not supported`)),
+    subtle: createMethodStubs(
+      (name) => () =>
+        host.refuse(
+          `crypto.subtle.${name}() is not supported here; actions have digest, importKey, sign, verify, encrypt and decrypt`,
+        ),
+    ),
   };
 }
 

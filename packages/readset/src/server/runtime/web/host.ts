@@ -1,11 +1,14 @@
 // The modules of this directory are evaluated when a run first uses one of their globals, so other runs do not copy them.
 
-/** The functions of the server that implement web APIs. None keeps state. */
+/** The functions of the server that implement web APIs. None keeps state in the VM. */
 export interface WebHost {
   /** Evaluates a module of this directory. */
   importWebModule(name: string): { createGlobals(host: WebHost): Record<string, unknown> };
   /** Ends the run, or the evaluation of a module, with `message`. JavaScript cannot catch that. */
   refuse(message: string): never;
+  /** Adds the variable, or all variables, to the read set. */
+  getVariable(name: string): string | undefined;
+  listVariables(): string[];
   /** Returns null if `input` or `base` is invalid. */
   parseUrl(input: string, base: string | undefined): UrlComponents | null;
   setUrlComponent(href: string, name: string, value: string): UrlComponents;

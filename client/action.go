@@ -1,0 +1,133 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
+)
+
+// connectionPollInterval is how often an action that waits for a connection looks for one.
+const connectionPollInterval = 10 * time.Millisecond
+
+// RunAction runs an action at most once, and returns its JSON result. It waits for a connection, and sends the call to that
+// server over HTTP. It repeats only a request that has not started the action. If the action may have started but its answer
+// is lost, or ctx ends first, the error is an *Error with the code "outcome_unknown". The action then continues.
+func (c *Client) RunAction(ctx context.Context, functionName string, arguments any) (json.RawMessage, error) {
+	call, err := encodeCall(functionName, arguments)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
+	c.mutex.Lock()
+	pending := &actionCall{client: c, call: protocol.ActionCall{Call: call}, caller: c.identity}
+	c.mutex.Unlock()
+	value, err := pending.run(ctx)
+	if err != nil && pending.isInDoubt {
+		return nil, fmt.Errorf("%w: %w", protocol.NewError(errorcode.OutcomeUnknown, "action %s may have had effects", functionName), err)
+	}
+	return value, err
+}
+
+// actionCall is one call of RunAction. All its requests have one id, of which a cluster starts at most one.
+type actionCall struct {
+	client    *Client
+	call      protocol.ActionCall
+	caller    *identity // nil until GetToken has first returned
+	isInDoubt bool      // the answer to a request was lost
+}
+
+func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
+	for failureCount := 1; ; failureCount++ {
+		target, token, err := a.waitForConnection(ctx)
+		if err != nil {
+			return nil, err
+		}
+		a.call.RequestID = cmp.Or(a.call.RequestID, protocol.NewRequestID())
+		response, err := a.send(ctx, target, token)
+		delay := getBackoff(failureCount - 1)
+		switch failure := response.Error; {
+		case err != nil:
+			a.isInDoubt = true
+		case failure == nil:
+			return response.Value, nil
+		case !failure.IsRetryable || !a.isInDoubt && a.client.options.ShouldRetry != nil && !a.client.options.ShouldRetry(a.call.Function, failure):
+			// Only a request that has started the action gets one of these errors, so no other has started it.
+			a.isInDoubt = a.isInDoubt && failure.Code != errorcode.FunctionError && failure.Code != errorcode.FunctionTimeout
+			return nil, failure
+		default:
+			delay = getRetryDelay(failure, failureCount)
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a *actionCall) waitForConnection(ctx context.Context) (_ server, token string, err error) {
+	for c := a.client; ctx.Err() == nil; _ = sleep(ctx, connectionPollInterval) {
+		c.mutex.Lock()
+		current, caller := c.connection, c.identity
+		if current != nil {
+			token = current.token
+		}
+		c.mutex.Unlock()
+		if a.caller = cmp.Or(a.caller, caller); current == nil {
+			continue
+		}
+		if *a.caller != *caller {
+			return server{}, "", protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the action was answered")
+		}
+		return current.server, token, nil
+	}
+	return server{}, "", context.Cause(ctx)
+}
+
+// send returns an error unless a server has answered.
+func (a *actionCall) send(ctx context.Context, target server, token string) (response protocol.Response, _ error) {
+	body, err := json.Marshal(a.call)
+	if err != nil {
+		return response, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.parseURL().JoinPath(protocol.ActionPath).String(), bytes.NewReader(body))
+	if err != nil {
+		return response, err
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	answer, err := a.client.actionTransport.RoundTrip(request)
+	if err != nil {
+		return response, err
+	}
+	defer answer.Body.Close()
+	if json.NewDecoder(answer.Body).Decode(&response) == nil && (response.Value != nil || response.Error != nil) {
+		return response, nil
+	}
+	if answer.StatusCode >= http.StatusMultipleChoices && answer.StatusCode < http.StatusInternalServerError {
+		return protocol.Response{Error: protocol.NewError(errorcode.InvalidRequest, "a proxy has refused %s with the status %s", protocol.ActionPath, answer.Status)}, nil
+	}
+	return protocol.Response{}, fmt.Errorf("the answer with the status %s is incomplete, or not a server's", answer.Status)
+}
+
+func newActionTransport(options Options) *http.Transport {
+	const maxIdleCount = 256
+	return &http.Transport{DialContext: options.Dial, TLSClientConfig: options.TLSConfig.Clone(), MaxIdleConnsPerHost: maxIdleCount, IdleConnTimeout: 30 * time.Second}
+}
+
+// sleep returns the cause of ctx if that ends first.
+func sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+	return context.Cause(ctx)
+}

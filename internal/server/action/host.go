@@ -1,0 +1,213 @@
+package action
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/readset/readset/internal/base/retry"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/egress"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/server/table"
+)
+
+// maxDepth limits the nesting of actions that call actions.
+const maxDepth = 8
+
+// callRetries repeats a query or a mutation through a failover, as a client does.
+var callRetries = retry.Policy{Timeout: time.Minute, IsTransient: func(err error) bool { return function.ToError(err).Code.IsRetryable() }}
+
+// runHost implements function.ActionHost.
+type runHost struct {
+	*Runner
+	*Reservation
+	ctx     context.Context
+	request Request
+}
+
+// call makes attempts until one has a value or a thrown error.
+func (h *runHost) call(name string, arguments []byte, attempt func(arguments []byte) ([]byte, *function.Error, error)) (value []byte, err error) {
+	if err := context.Cause(h.ctx); err != nil {
+		return nil, function.ToError(err)
+	}
+	if len(arguments) > protocol.MaxRequestBytes {
+		return nil, function.NewLimitError("the args of %.200q have %d bytes; the limit is %d", name, len(arguments), protocol.MaxRequestBytes)
+	}
+	if len(arguments) == 0 {
+		arguments = []byte("{}")
+	}
+	var thrown, lastFailure *function.Error
+	_ = callRetries.Run(h.ctx, func() (err error) { // lastFailure is its error without the wrapping
+		value, thrown, err = attempt(arguments)
+		if lastFailure = nil; err != nil {
+			lastFailure = function.ToError(err)
+		}
+		return err
+	})
+	if lastFailure != nil && lastFailure.Code == errorcode.InvalidArguments { // the message may quote a value that the caller must not see
+		return nil, &function.Error{Code: errorcode.FunctionError, Message: "the action passed invalid args to " + name, Detail: lastFailure.Message}
+	}
+	if lastFailure != nil {
+		return nil, &function.Error{Code: errorcode.FunctionError, Message: "cannot run " + name + ": " + lastFailure.Message, Detail: lastFailure.Detail}
+	}
+	if thrown != nil {
+		return nil, thrown
+	}
+	return value, nil
+}
+
+func (h *runHost) RunQuery(name string, arguments []byte) ([]byte, error) {
+	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
+		result, _, err := h.Scheduler.Query(scheduler.Request{
+			Function: name, Arguments: arguments, Identity: h.request.Principal.Identity, IsAdmin: true, Flow: h.request.Flow,
+		}, storageTimeout)
+		if err != nil {
+			return nil, nil, err
+		}
+		return result.Value, result.Thrown, nil
+	})
+}
+
+func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey string) ([]byte, error) {
+	request := mutation.Request{
+		Function: name, Identity: h.request.Principal.Identity, IsAdmin: true, ID: uuid.MustParse(protocol.NewRequestID()), Flow: h.request.Flow,
+	}
+	if idempotencyKey != "" {
+		request.Run = h.newIdempotentRun(name, idempotencyKey)
+	}
+	isInDoubt := false
+	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
+		request.Arguments = arguments
+		reply, err := h.Executor.Execute(request, storageTimeout)
+		if err != nil && function.ToError(err).Code.IsRetryable() {
+			isInDoubt = isInDoubt || function.ToError(err).Code == errorcode.OutcomeUnknown
+			if isInDoubt { // a later attempt can only say that it did not commit itself
+				err = function.NewError(errorcode.OutcomeUnknown, "the mutation may have committed")
+			}
+		}
+		return reply.Value, reply.Thrown, err
+	})
+}
+
+func (h *runHost) RunAction(name string, arguments []byte) ([]byte, error) {
+	if h.request.depth == maxDepth {
+		return nil, function.NewLimitError("actions are nested deeper than the limit of %d, at %.200q", maxDepth, name)
+	}
+	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
+		nested := h.request
+		nested.Function, nested.Arguments, nested.ID, nested.HTTP, nested.depth = name, arguments, "", nil, nested.depth+1
+		outcome, err := h.Runner.call(h.ctx, nested, true)
+		return outcome.Value, outcome.Thrown, err
+	})
+}
+
+func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, err error) {
+	err = h.transact(func(session *table.Session, program function.Program) (err error) {
+		id, err := session.Schedule(program, name, arguments, dueTime)
+		jobID = cmp.Or(id, jobID)
+		return err
+	})
+	return jobID, err
+}
+
+func (h *runHost) Cancel(jobID string) (hasExisted bool, err error) {
+	err = h.transact(func(session *table.Session, _ function.Program) error {
+		exists, err := session.Cancel(jobID)
+		hasExisted = exists
+		return err
+	})
+	return hasExisted, err
+}
+
+// transact commits what change writes. Every run has the same clock and seed, and so draws the same id.
+func (h *runHost) transact(change func(*table.Session, function.Program) error) error {
+	if err := context.Cause(h.ctx); err != nil {
+		return function.ToError(err)
+	}
+	call := function.Call{WallClock: time.Now()}
+	rand.Read(call.Seed[:])
+	_, err := h.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		program, err := h.Catalog.GetProgram(at)
+		if err != nil {
+			return nil, err
+		}
+		call.Snapshot = snapshot
+		session := table.Open(&call, function.Mutation)
+		changeErr := change(session, program)
+		outcome, err := session.Finish(nil, nil)
+		return outcome.Writes, cmp.Or(err, changeErr)
+	})
+	if errors.Is(err, kv.ErrOutcomeUnknown) {
+		return function.NewError(errorcode.OutcomeUnknown, "the job may have been scheduled or canceled")
+	} else if err != nil {
+		return function.ToStorageError(err)
+	}
+	return nil
+}
+
+func (h *runHost) NewHTTPClient() *http.Client { return egress.NewClient(h.ctx, h.transport) }
+
+func (h *runHost) AcquireProcessor() error {
+	if err := context.Cause(h.ctx); err != nil {
+		return err
+	}
+	select {
+	case h.processors <- struct{}{}:
+		return nil
+	case <-h.ctx.Done():
+		return context.Cause(h.ctx)
+	}
+}
+
+func (h *runHost) ReleaseProcessor() { <-h.processors }
+
+// recentSnapshot is a function.Snapshot that holds no timestamp. Each call reads at a recent stamp, and at or after start.
+type recentSnapshot struct {
+	cache *cache.Cache
+	start kv.Stamp
+}
+
+func (s recentSnapshot) view(read func(function.Snapshot) error) error {
+	at := s.cache.GetRecentStamp()
+	if at.Timestamp < s.start.Timestamp {
+		at = s.start
+	}
+	if err := s.cache.View(at, storageTimeout, read); err != nil {
+		return function.ToStorageError(err)
+	}
+	return nil
+}
+
+func (s recentSnapshot) Get(key []byte) (stored []byte, err error) {
+	err = s.view(func(snapshot function.Snapshot) (err error) {
+		stored, err = snapshot.Get(key)
+		return err
+	})
+	return stored, err
+}
+
+func (s recentSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
+
+func (s recentSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
+	return s.view(func(snapshot function.Snapshot) error { return snapshot.Scan(span, reverse, expectedCount, visit) })
+}
+
+func (recentSnapshot) Prefetch([][]byte) error { return nil }
+
+// GetClock returns a clock that limits nothing, since an action is no transaction.
+func (s recentSnapshot) GetClock() *function.Clock {
+	return &function.Clock{Timestamp: s.start.Timestamp}
+}
+
+func (recentSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }

@@ -1,0 +1,193 @@
+// Package action runs the functions that have effects outside the database.
+//
+// An action has no snapshot and no transaction. It calls queries and mutations as a client does, and holds only memory while
+// it waits. This package never repeats an action; package job repeats a scheduled one.
+package action
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/egress"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
+)
+
+const storageTimeout = 10 * time.Second
+
+// ErrInterrupted is what an action throws if its server stops before the action has ended.
+var ErrInterrupted = function.NewError(errorcode.OutcomeUnknown, "the server stopped while the action was running; it may have had effects")
+
+// Config holds the dependencies of a Runner. Registerer may be nil.
+type Config struct {
+	Store       kv.Store
+	Cache       *cache.Cache
+	Catalog     function.Catalog
+	Scheduler   *scheduler.Scheduler
+	Executor    *mutation.Executor
+	Transactor  *mutation.Transactor
+	MemoryBytes int // of all running actions; 0 selects DefaultMemoryBytes
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+}
+
+// Runner runs the actions of one server. It is safe for concurrent use.
+type Runner struct {
+	Config
+	transport *http.Transport
+	admission admission
+	// processors has an element for each run that computes. Half of the processors stay free for queries and mutations.
+	processors chan struct{}
+	jobFlow    batch.Flow
+	thrownLog  function.ThrownLog
+
+	lifetime  context.Context
+	interrupt context.CancelCauseFunc
+	runs      sync.WaitGroup // of reservations
+}
+
+// NewRunner returns a Runner. The caller must call Shutdown.
+func NewRunner(config Config) *Runner {
+	r := &Runner{Config: config, transport: egress.NewTransport(), processors: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))}
+	r.admission.initialize(config.MemoryBytes)
+	r.lifetime, r.interrupt = context.WithCancelCause(context.Background())
+	factory := promauto.With(config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_actions_running", Help: "Actions in progress, including those that wait."},
+		func() float64 { return float64(r.admission.getUsage().runCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_action_memory_bytes", Help: "Memory that is charged to the actions in progress."},
+		func() float64 { return float64(r.admission.getUsage().byteCount) })
+	return r
+}
+
+// Shutdown refuses new actions, waits up to gracePeriod for the running actions, and then interrupts them.
+func (r *Runner) Shutdown(gracePeriod time.Duration) {
+	r.admission.close()
+	defer time.AfterFunc(gracePeriod, func() { r.interrupt(ErrInterrupted) }).Stop()
+	r.runs.Wait()
+	r.interrupt(ErrInterrupted)
+	r.transport.CloseIdleConnections()
+}
+
+// Request is one call of an action.
+type Request struct {
+	Function  string
+	Arguments []byte
+	Principal auth.Principal
+	// Caller and Flow are zero for a job.
+	Caller budget.CallerKey
+	Flow   *batch.Flow
+	// ID, unless empty, is a UUIDv7. Of the requests of a caller with one ID, at most one starts, on any server.
+	ID    string
+	JobID string
+	HTTP  *function.HTTPExchange // for an HTTP action
+
+	depth int // the number of actions that have called this one
+}
+
+// Call runs the action that request names. After an error, which is a *function.Error, this call has not started it.
+// Every later failure is Outcome.Thrown.
+func (r *Runner) Call(request Request) (function.Outcome, error) {
+	return r.call(r.lifetime, request, request.Principal.IsAdmin)
+}
+
+func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool) (function.Outcome, error) {
+	at, err := r.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return function.Outcome{}, function.NewError(errorcode.Unavailable, "storage is unavailable; the action did not start")
+	}
+	callee, err := r.findCallee(at, &request, allowsInternal)
+	if err != nil {
+		return function.Outcome{}, function.ToStorageError(err)
+	}
+	reservation, err := r.Reserve(request.Function, request.Caller)
+	if err != nil {
+		return function.Outcome{}, err
+	}
+	defer reservation.Release()
+	if err := r.recordStart(at, &request); err != nil {
+		return function.Outcome{}, err
+	}
+	outcome := reservation.Run(ctx, callee, at, request)
+	r.thrownLog.Write(r.Logger, request.Function, outcome.Thrown)
+	return outcome, nil
+}
+
+// findCallee sets the canonical arguments of request, or the function of an HTTP request.
+func (r *Runner) findCallee(at kv.Stamp, request *Request, allowsInternal bool) (function.Function, error) {
+	program, err := r.Catalog.GetProgram(at)
+	if err != nil {
+		return nil, err
+	}
+	if exchange := request.HTTP; exchange != nil {
+		if request.Function, err = function.FindRoute(program, exchange.Request.Method, exchange.GetRoutePath()); err != nil {
+			return nil, err
+		}
+		return function.FindCallable(program, request.Function, function.HTTPAction, true)
+	}
+	callee, err := function.FindCallable(program, request.Function, function.Action, allowsInternal)
+	if err != nil {
+		return nil, err
+	}
+	request.Arguments, err = callee.CanonicalizeArguments(request.Arguments)
+	return callee, err
+}
+
+// Run runs callee, a function at the stamp whose arguments are canonical, until it ends or ctx does. Call it at most once.
+func (s *Reservation) Run(ctx context.Context, callee function.Function, at kv.Stamp, request Request) function.Outcome {
+	timeout := function.GetActionPolicy(callee).Timeout
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(errEnded)
+	defer context.AfterFunc(s.runner.lifetime, func() { cancel(ErrInterrupted) })()
+	defer time.AfterFunc(timeout, func() {
+		cancel(function.NewError(errorcode.FunctionTimeout, "%s ran for more than its timeout of %v; it may have had effects", request.Function, timeout))
+	}).Stop()
+	if request.Flow == nil {
+		request.Flow = &s.runner.jobFlow
+	}
+	call := &function.Call{
+		Arguments: request.Arguments, Identity: request.Principal.Identity, Snapshot: recentSnapshot{s.runner.Cache, at},
+		Action: &function.ActionCall{
+			Context: ctx, Host: &runHost{Runner: s.runner, Reservation: s, ctx: ctx, request: request},
+			Logger: s.runner.Logger.With("function", request.Function), JobID: request.JobID, HTTP: request.HTTP,
+		},
+	}
+	rand.Read(call.Seed[:])
+	outcome, err := callee.Run(call)
+	if err != nil {
+		outcome = function.Outcome{Thrown: function.ToError(err)}
+	}
+	if thrown := outcome.Thrown; thrown != nil {
+		outcome.Thrown = finalizeError(thrown, context.Cause(ctx))
+	}
+	return outcome
+}
+
+var errEnded = function.NewUsageError("the action has ended")
+
+// finalizeError returns the error of an action that has started, and whose context has ended with cause unless that is nil.
+// No code but that of ErrInterrupted may invite a retry.
+func finalizeError(thrown *function.Error, cause error) *function.Error {
+	if failure, isFailure := errors.AsType[*function.Error](cause); isFailure {
+		return failure
+	}
+	if thrown = thrown.Redact(); thrown.Code.IsRetryable() {
+		return &function.Error{Code: errorcode.FunctionError, Message: "the action failed: " + thrown.Message, Detail: thrown.Detail}
+	}
+	return thrown
+}

@@ -1,0 +1,45 @@
+package action
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/server/mutation"
+)
+
+func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T) {
+	t.Parallel()
+	system := host.NewSystem()
+	store := kvtest.NewStore(system)
+	rows := cache.New(cache.Config{Host: system, Store: store, Logger: slog.New(slog.DiscardHandler)})
+	defer rows.Close()
+	runner := NewRunner(Config{Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rows})})
+	callee := &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) { return function.Outcome{Value: []byte("1")}, nil }}
+	// hasRun calls the mutation as if ageCount periods ago.
+	hasRun := func(key string, ageCount int) bool {
+		previousCount := callee.RunCount.Load()
+		_, err := runner.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+			at.Timestamp = kv.SubtractDuration(at.Timestamp, time.Duration(ageCount)*idempotencyPeriod)
+			outcome, err := (&runHost{}).newIdempotentRun("a:b", key)(callee, &function.Call{Snapshot: snapshot}, at)
+			return outcome.Writes, err
+		})
+		require.NoError(t, err)
+		return callee.RunCount.Load() > previousCount
+	}
+	require.True(t, hasRun("old", 2))
+	require.True(t, hasRun("recent", 1))
+	require.False(t, hasRun("old", 3), "a call with an earlier snapshot")
+	require.False(t, hasRun("old", 1))
+	require.NoError(t, runner.deleteExpiredResults(t.Context()))
+	require.False(t, hasRun("recent", 0))
+	require.True(t, hasRun("old", 2))
+}

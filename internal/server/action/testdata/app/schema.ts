@@ -1,0 +1,3 @@
+import { defineSchema, defineTable, v } from "readset/server";
+
+export default defineSchema({ counters: defineTable({ id: v.string(), count: v.number() }).primaryKey(["id"]) });

@@ -1,0 +1,93 @@
+package function
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"time"
+)
+
+// Limits of actions.
+const (
+	DefaultActionTimeout = 10 * time.Minute
+	MaxActionTimeout     = time.Hour
+	// MaxHTTPBodyBytes bounds the body of an outgoing request, of its response, and of the response of an HTTP action.
+	MaxHTTPBodyBytes = 16 << 20
+)
+
+// ActionCall is the part of a Call that only a function with Effects gets. The Snapshot of that Call holds no timestamp: it
+// is for variables, and each read sees a recent value.
+type ActionCall struct {
+	// Context ends at the action's timeout, when its job is canceled, and at shutdown. Run then returns its cause.
+	Context context.Context
+	Host    ActionHost
+	Logger  *slog.Logger  // names the run
+	JobID   string        // equal in all attempts of a job, and empty without a job
+	HTTP    *HTTPExchange // nil unless the function is an HTTPAction
+}
+
+// ActionHost performs the effects of one run. It is safe for concurrent use. Its methods block, and their errors are of
+// type *Error, which includes what a callee has thrown.
+type ActionHost interface {
+	RunQuery(name string, arguments []byte) ([]byte, error)
+	// RunMutation runs one transaction. If a call with the same idempotencyKey, unless that is empty, has committed before,
+	// RunMutation returns the result of that call instead.
+	RunMutation(name string, arguments []byte, idempotencyKey string) ([]byte, error)
+	RunAction(name string, arguments []byte) ([]byte, error)
+	// Schedule and Cancel each commit a transaction.
+	Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, err error)
+	Cancel(jobID string) (bool, error)
+	// NewHTTPClient returns a client with the limits of outgoing requests. The caller may change its fields.
+	NewHTTPClient() *http.Client
+	// AddMemory charges the run for more memory, or for less if byteCount is negative. The end of the run releases all of it.
+	AddMemory(byteCount int) error
+	// AcquireProcessor waits until the run may compute. The run calls ReleaseProcessor before each wait, and at its end.
+	AcquireProcessor() error
+	ReleaseProcessor()
+}
+
+// ActionPolicy is what an action declares about its runs. A field that is 0 takes its default.
+type ActionPolicy struct {
+	Timeout time.Duration
+	// The other fields apply to jobs. The delay after a failed attempt starts at InitialBackoff, and doubles up to MaxBackoff.
+	MaxAttemptCount            int
+	InitialBackoff, MaxBackoff time.Duration
+}
+
+// ActionPolicyOwner is a Function that may declare an ActionPolicy.
+type ActionPolicyOwner interface {
+	GetActionPolicy() ActionPolicy
+}
+
+// GetActionPolicy returns the policy of callee, with its defaults.
+func GetActionPolicy(callee Function) (policy ActionPolicy) {
+	if owner, isOwner := callee.(ActionPolicyOwner); isOwner {
+		policy = owner.GetActionPolicy()
+	}
+	policy.Timeout, policy.MaxAttemptCount = cmp.Or(policy.Timeout, DefaultActionTimeout), cmp.Or(policy.MaxAttemptCount, 10)
+	policy.InitialBackoff = cmp.Or(policy.InitialBackoff, time.Second)
+	policy.MaxBackoff = cmp.Or(policy.MaxBackoff, max(10*time.Minute, policy.InitialBackoff))
+	return policy
+}
+
+// Verify returns an error for a field that is out of range.
+func (p ActionPolicy) Verify() error {
+	const maxBackoff = 7 * 24 * time.Hour
+	switch {
+	case p.Timeout < 0 || p.Timeout > MaxActionTimeout:
+		return fmt.Errorf("the timeout must be positive and at most %v, got %v", MaxActionTimeout, p.Timeout)
+	case p.MaxAttemptCount < 0:
+		return fmt.Errorf("the maximum number of attempts must be positive, got %d", p.MaxAttemptCount)
+	case min(p.InitialBackoff, p.MaxBackoff) < 0 || max(p.InitialBackoff, p.MaxBackoff) > maxBackoff:
+		return fmt.Errorf("a backoff must be positive and at most %v, got %v and %v", maxBackoff, p.InitialBackoff, p.MaxBackoff)
+	}
+	return nil
+}
+
+// GetBackoff returns the delay before the next attempt, when failureCount attempts have failed before the last one.
+func (p ActionPolicy) GetBackoff(failureCount int) time.Duration {
+	return time.Duration(min(math.Ldexp(float64(p.InitialBackoff), failureCount), float64(p.MaxBackoff)))
+}

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/action"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// maxRouteBodyBytes bounds the request body of an HTTP action.
+const maxRouteBodyBytes = 4 << 20
+
+// HandleActions adds the routes of actions and of HTTP actions. An action continues if its client disconnects.
+func (g *Gateway) HandleActions(runner *action.Runner) {
+	g.HandleCaller(http.MethodPost, protocol.ActionPath, func(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+		response := g.serveAction(runner, writer, request, principal)
+		g.recordOutcome(function.Action.String(), response.Error)
+		if response.Error != nil && response.Error.Code == errorcode.OutcomeUnknown {
+			response.Error.IsRetryable = false // unlike a mutation, the action would run again
+		}
+		if response.Error != nil {
+			writeResponse(writer, &response)
+		} else {
+			writeBytes(writer, http.StatusOK, append(append([]byte(`{"value":`), response.Value...), "}\n"...))
+		}
+	})
+	g.routes.HandleFunc(function.RoutePrefix+"/", func(writer http.ResponseWriter, request *http.Request) {
+		var failure *protocol.Error
+		if status, err := g.serveHTTPAction(runner, writer, request); err != nil {
+			failure = toClientError(err, false)
+			if status == 0 {
+				writeResponse(writer, &protocol.Response{Error: failure})
+			} else {
+				writeBody(writer, status, &protocol.Response{Error: failure})
+			}
+		}
+		g.metrics.countRequest(function.HTTPAction.String(), failure)
+	})
+}
+
+func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter, request *http.Request, principal auth.Principal) protocol.Response {
+	refuse := func(err error) protocol.Response {
+		return protocol.Response{Error: DescribeError(err, principal.IsAdmin)}
+	}
+	caller := getCallerKey(principal, request.RemoteAddr)
+	var memory budget.Account
+	memory.Open(g.config.Memory, caller)
+	defer memory.Close()
+	var body protocol.ActionCall
+	if err := readJSONBody(writer, request, &memory, &body); err != nil {
+		return refuse(err)
+	}
+	if failure := normalizeCall(&body.Call); failure != nil {
+		return refuse(failure)
+	}
+	holder := account{key: getIdentityKey(principal)}
+	charge, failure := g.acquireRequest(&holder, &memory, body.Call)
+	if failure != nil {
+		return refuse(failure)
+	}
+	defer g.releaseRequest(&holder, &memory, charge)
+	outcome, err := runner.Call(action.Request{
+		Function: body.Function, Arguments: body.Arguments, ID: body.RequestID, Principal: principal, Caller: caller, Flow: memory.GetFlow(),
+	})
+	switch {
+	case err != nil:
+		return refuse(err)
+	case outcome.Thrown != nil:
+		return refuse(outcome.Thrown)
+	}
+	return protocol.Response{Value: normalizeValue(outcome.Value)}
+}
+
+// serveHTTPAction writes the response of the action, or else returns an error. A status other than 0 replaces that of its code.
+func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWriter, request *http.Request) (status int, _ *function.Error) {
+	if g.isRefusing.Load() {
+		return 0, errNotAccepting
+	}
+	// The header may hold a credential of the sender's own, which the action checks.
+	principal, _ := g.config.Authenticator.AuthenticateRequest(request)
+	caller := getCallerKey(principal, request.RemoteAddr)
+	var memory budget.Account
+	memory.Open(g.config.Memory, caller)
+	defer memory.Close()
+	upload := &chargedReader{source: request.Body, memory: &memory, byteCount: countHeaderBytes(request)}
+	defer memory.Release(&upload.charge)
+	body, status, failure := readRouteBody(writer, request, upload, g.timeouts.Request)
+	if failure != nil {
+		writer.Header().Set("Connection", "close") // so that net/http does not wait for the rest of the body
+		return status, failure
+	}
+	holder := account{key: getIdentityKey(principal)}
+	charge, failure := g.acquireRequest(&holder, &memory, protocol.Call{})
+	if failure != nil {
+		return 0, failure
+	}
+	defer g.releaseRequest(&holder, &memory, charge)
+	exchange := &function.HTTPExchange{Request: describeRequest(request, principal), RequestBody: body}
+	outcome, err := runner.Call(action.Request{HTTP: exchange, Principal: principal, Caller: caller, Flow: memory.GetFlow()})
+	switch {
+	case err != nil:
+		return 0, function.ToError(err)
+	case outcome.Thrown != nil: // senders retry after a status of 500, but may drop an event after one of 4xx
+		return http.StatusInternalServerError, outcome.Thrown
+	}
+	writeExchange(writer, exchange)
+	return 0, nil
+}
+
+// readRouteBody returns the body as it was sent, whatever its Content-Encoding, since a signature covers those bytes.
+func readRouteBody(writer http.ResponseWriter, request *http.Request, upload io.Reader, timeout time.Duration) (body []byte, status int, _ *function.Error) {
+	tooLarge := function.NewLimitError("the request body exceeds the limit of %d bytes", maxRouteBodyBytes)
+	if request.ContentLength > maxRouteBodyBytes {
+		return nil, 0, tooLarge
+	}
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+	body, err := io.ReadAll(io.LimitReader(upload, maxRouteBodyBytes+1))
+	failure, isRefusal := errors.AsType[*function.Error](err)
+	switch {
+	case isRefusal:
+		return nil, 0, failure
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, http.StatusRequestTimeout, newInvalidRequest("the request body did not arrive within %v", timeout)
+	case err != nil:
+		return nil, 0, newInvalidRequest("cannot read the request body: %v", err)
+	case len(body) > maxRouteBodyBytes:
+		return nil, 0, tooLarge
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, 0, nil
+}
+
+// describeRequest returns a copy of request with an absolute URL, and without the admin token.
+func describeRequest(request *http.Request, principal auth.Principal) *http.Request {
+	described := request.Clone(request.Context())
+	described.URL.Scheme, described.URL.Host = "http", request.Host
+	if request.TLS != nil || request.Header.Get("X-Forwarded-Proto") == "https" {
+		described.URL.Scheme = "https"
+	}
+	if principal.IsAdmin {
+		described.Header.Del("Authorization")
+	}
+	return described
+}
+
+func writeExchange(writer http.ResponseWriter, exchange *function.HTTPExchange) {
+	header := writer.Header()
+	// The dashboard has the same origin, and keeps the admin token. A page that echoes its input must not run scripts there.
+	header.Set("Content-Security-Policy", "sandbox")
+	header["Content-Type"] = nil // net/http would guess one
+	maps.Copy(header, exchange.ResponseHeader)
+	header.Del("Transfer-Encoding")
+	header.Set("Content-Length", strconv.Itoa(len(exchange.ResponseBody)))
+	writer.WriteHeader(exchange.Status)
+	_ = writeWithTimeout(writer, exchange.ResponseBody, defaultTimeouts.Write) // the client has gone
+}

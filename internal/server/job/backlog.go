@@ -1,0 +1,57 @@
+package job
+
+import (
+	"context"
+	"time"
+)
+
+// capacityCheckInterval is how often a backlog looks for free capacity.
+const capacityCheckInterval = 20 * time.Millisecond
+
+// noCapacityError means that this server runs as many actions of a function as it can.
+type noCapacityError struct{ functionName string }
+
+func (e noCapacityError) Error() string { return "no capacity for another run of " + e.functionName }
+
+// addToBacklog keeps the claimed key until its action has capacity. Each function has a backlog of its own, so the jobs of a
+// service that hangs hold up neither the scan nor other functions. The job stays due, so a standby with capacity takes over.
+func (r *Runner) addToBacklog(ctx context.Context, functionName string, key []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keys, isDraining := r.backlogs[functionName]
+	r.backlogs[functionName] = append(keys, key)
+	if !isDraining {
+		r.tasks.Go(func() { r.drainBacklog(ctx, functionName) })
+	}
+}
+
+// takeFromBacklog returns up to maxCount keys. It removes the backlog instead if that is empty.
+func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]byte, exists bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keys := r.backlogs[functionName]
+	if len(keys) == 0 {
+		delete(r.backlogs, functionName)
+		return nil, false
+	}
+	count := min(maxCount, len(keys))
+	r.backlogs[functionName] = keys[count:]
+	return keys[:count:count], true
+}
+
+func (r *Runner) drainBacklog(ctx context.Context, functionName string) {
+	for ctx.Err() == nil {
+		time.Sleep(capacityCheckInterval)
+		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissible(functionName))
+		if !exists {
+			return
+		}
+		for _, key := range keys {
+			if r.isStandby() {
+				r.releaseClaim(key, outcomeRetried)
+			} else if !r.startJob(ctx, key, false) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package typescript
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+// This file is the event loop of an action, and with actioncall.go the ActionHost of runtime/action/host.ts.
+
+// snapshotLifetime is the age at which a run gives up the reuse of its VM. A new VM costs about a millisecond, and its
+// snapshot is half of the memory of a waiting action.
+const snapshotLifetime = 2 * time.Second
+
+// actionRun is the state of one run of an action. Only the goroutine of the run uses it.
+type actionRun struct {
+	*function.ActionCall
+	startTime    time.Time
+	hasProcessor bool
+	vmBytes      int // charged to the host
+
+	calls       map[int]*actionCall // by id, until they are settled
+	lastCallID  int
+	callSlots   chan struct{} // has an element for each call that has started
+	completions chan *actionCall
+	ended       chan struct{}
+}
+
+// parseActionPolicy takes the policy of a FunctionDefinition of functions.ts, or nil.
+func parseActionPolicy(text []byte) (policy function.ActionPolicy, _ error) {
+	if text == nil {
+		return policy, nil
+	}
+	var declared struct {
+		TimeoutMs *uint32 `json:"timeoutMs"`
+		Retry     struct {
+			MaxAttempts      *uint32 `json:"maxAttempts"`
+			InitialBackoffMs *uint32 `json:"initialBackoffMs"`
+			MaxBackoffMs     *uint32 `json:"maxBackoffMs"`
+		} `json:"retry"`
+	}
+	isValid := json.Unmarshal(text, &declared, json.RejectUnknownMembers(true)) == nil
+	read := func(option *uint32) int {
+		if option == nil {
+			return 0
+		}
+		isValid = isValid && *option > 0
+		return int(*option)
+	}
+	policy = function.ActionPolicy{
+		Timeout: time.Duration(read(declared.TimeoutMs)) * time.Millisecond, MaxAttemptCount: read(declared.Retry.MaxAttempts),
+		InitialBackoff: time.Duration(read(declared.Retry.InitialBackoffMs)) * time.Millisecond,
+		MaxBackoff:     time.Duration(read(declared.Retry.MaxBackoffMs)) * time.Millisecond,
+	}
+	if !isValid {
+		return policy, fmt.Errorf(`"timeoutMs" and the options "maxAttempts", "initialBackoffMs" and "maxBackoffMs" of "retry" must be positive integers, got %.200s`, text)
+	}
+	return policy, policy.Verify()
+}
+
+// GetActionPolicy implements function.ActionPolicyOwner.
+func (f *boundFunction) GetActionPolicy() function.ActionPolicy {
+	return f.module.functions[f.index].policy
+}
+
+func (i *instance) installActionRuntime(bytecode quickjs.Bytecode) (err error) {
+	if i.actionRuntime, err = i.vm.Evaluate(bytecode); err != nil {
+		return err
+	}
+	builder := &hostBuilder{instance: i}
+	builder.add("startOperation", 3, i.startCall)
+	builder.add("abortOperation", 1, i.abortCall)
+	builder.add("requireRun", 1, func(arguments []quickjs.Value) (quickjs.Value, error) {
+		name, _ := i.vm.GetString(arguments[0])
+		return quickjs.Undefined, i.checkActionRunning(name)
+	})
+	builder.add("getJobId", 0, i.getJobID)
+	builder.add("getElapsedTime", 0, i.getElapsedTime)
+	builder.add("applyCrypto", 5, i.applyCrypto)
+	i.actionContext, err = i.callExport(i.actionRuntime, "install", i.host, builder.build(), i.queryContext)
+	return err
+}
+
+func (i *instance) checkActionRunning(usedName string) error {
+	if i.action != nil {
+		return nil
+	}
+	return i.refuse(function.NewUsageError("%s is not supported in top-level code; use it inside the handler of an action", usedName))
+}
+
+func (i *instance) getJobID([]quickjs.Value) (quickjs.Value, error) {
+	if i.action.JobID == "" {
+		return quickjs.Undefined, nil
+	}
+	return i.vm.NewString(i.action.JobID).Disown(), nil
+}
+
+func (i *instance) getElapsedTime([]quickjs.Value) (quickjs.Value, error) {
+	if i.action == nil {
+		return quickjs.NewNumber(0), nil
+	}
+	return quickjs.NewNumber(float64(time.Since(i.action.startTime)) / float64(time.Millisecond)), nil
+}
+
+func (f *boundFunction) runAction(call *function.Call) (function.Outcome, error) {
+	state := &actionRun{
+		ActionCall: call.Action, startTime: time.Now(), calls: map[int]*actionCall{},
+		callSlots: make(chan struct{}, maxConcurrentCallCount), completions: make(chan *actionCall), ended: make(chan struct{}),
+	}
+	if err := state.acquireProcessor(); err != nil {
+		return function.Outcome{}, err
+	}
+	outcome, err := func() (function.Outcome, error) {
+		defer state.releaseProcessor()
+		return f.runInInstance(call, state)
+	}()
+	if abortedCount := state.finishCalls(); abortedCount > 0 && outcome.Value != nil {
+		f.program.code.logger.Warn("an action returned while a fetch was in progress, which was aborted; is an await missing?", "function", f.name)
+	}
+	return outcome, err
+}
+
+func (a *actionRun) acquireProcessor() error {
+	err := a.Host.AcquireProcessor()
+	a.hasProcessor = err == nil
+	return err
+}
+
+func (a *actionRun) releaseProcessor() {
+	if a.hasProcessor {
+		a.hasProcessor = false
+		a.Host.ReleaseProcessor()
+	}
+}
+
+// callActionHandler is callHandler for a function with effects.
+func (i *instance) callActionHandler() ([]byte, error) {
+	if i.action.HTTP != nil {
+		return i.callRouteHandler()
+	}
+	arguments, err := i.vm.ParseJSON(string(i.call.Arguments))
+	if err != nil {
+		return nil, err
+	}
+	result, err := i.awaitResult(i.vm.Call(i.handlers[i.function.index], i.actionContext, arguments))
+	if err != nil {
+		return nil, err
+	}
+	return i.encodeResult(result)
+}
+
+// awaitResult runs reactions, timers and the completions of calls until promise is settled. err is that of its creation.
+func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value, error) {
+	for err == nil {
+		if err = i.vm.RunJobs(); err != nil {
+			break
+		}
+		if !promise.IsPending() {
+			return i.vm.GetResult(promise)
+		}
+		err = i.handleNextEvent()
+	}
+	return quickjs.Undefined, err
+}
+
+// handleNextEvent runs a timer, or waits for the next timer or call. Each event yields the processor.
+func (i *instance) handleNextEvent() error {
+	a := i.action
+	remaining, err := i.callExport(i.actionRuntime, "runNextTimer")
+	if err != nil {
+		return err
+	}
+	delayMs := remaining.GetNumber()
+	if math.IsInf(delayMs, 1) && len(a.calls) == 0 {
+		return quickjs.ErrPending
+	}
+	delay := time.Duration(min(delayMs, float64(function.MaxActionTimeout.Milliseconds())) * float64(time.Millisecond))
+	if untilDrop := snapshotLifetime - time.Since(a.startTime); untilDrop > 0 {
+		delay = min(delay, untilDrop)
+	} else {
+		i.vm.DropSnapshot()
+	}
+	residentBytes := i.vm.GetResidentBytes()
+	if err := a.Host.AddMemory(residentBytes - a.vmBytes); err != nil {
+		return err
+	}
+	a.vmBytes = residentBytes
+	var completed *actionCall
+	i.vm.Suspend(func() {
+		a.releaseProcessor()
+		completed = a.waitForCompletion(delay)
+		err = a.acquireProcessor()
+	})
+	if err != nil || completed == nil {
+		return err
+	}
+	return i.settleCall(completed)
+}
+
+// waitForCompletion returns nil after delay, or when the action's context ends.
+func (a *actionRun) waitForCompletion(delay time.Duration) *actionCall {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case completed := <-a.completions:
+		return completed
+	case <-timer.C:
+	case <-a.Context.Done():
+	}
+	return nil
+}
+
+// finishCalls aborts the requests that the action has not awaited, and returns their number. It waits for the other calls,
+// so a mutation is not lost for a missing await.
+func (a *actionRun) finishCalls() (abortedCount int) {
+	defer close(a.ended)
+	for _, call := range a.calls {
+		if call.isFetch && !errors.Is(context.Cause(call.ctx), errAborted) {
+			abortedCount++
+			call.abort(errAborted)
+		}
+	}
+	for len(a.calls) > 0 && a.Context.Err() == nil {
+		if completed := a.waitForCompletion(function.MaxActionTimeout); completed != nil {
+			delete(a.calls, completed.id)
+		}
+	}
+	return abortedCount
+}

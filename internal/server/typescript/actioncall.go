@@ -1,0 +1,181 @@
+package typescript
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+const (
+	// maxConcurrentCallCount bounds the calls of one action that are in progress. Further calls wait.
+	maxConcurrentCallCount = 64
+	// callBytes is the charge for the goroutine and the buffers of a call.
+	callBytes = 16 << 10
+)
+
+var errAborted = errors.New("the request was aborted")
+
+// actionCall is an operation of an action that waits: a fetch, or a method of its context. It runs on a goroutine of its
+// own, which owns it until it sends it to actionRun.completions.
+type actionCall struct {
+	id      int
+	isFetch bool
+	host    function.ActionHost
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+
+	chargedBytes int
+	result       []byte // JSON
+	content      []byte // the body of a response, or nil
+	err          error
+}
+
+// callHead is an element of Operations in runtime/action/host.ts.
+type callHead struct {
+	Name           string          `json:"name"`
+	Arguments      json.RawMessage `json:"args"`
+	IdempotencyKey string          `json:"idempotencyKey"`
+	TimeMs         float64         `json:"time"`
+	fetchHead
+}
+
+func (c *actionCall) addMemory(byteCount int) error {
+	err := c.host.AddMemory(byteCount)
+	if err == nil {
+		c.chargedBytes += byteCount
+	}
+	return err
+}
+
+func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {
+	operation, _ := i.vm.GetString(arguments[0])
+	if err := i.checkActionRunning(operation); err != nil {
+		return quickjs.Undefined, err
+	}
+	text, err := i.appendJSON(nil, arguments[1], true)
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	a, head := i.action, &callHead{}
+	if json.Unmarshal(text, head) != nil || head.Name == "" && operation != "fetch" {
+		return quickjs.Undefined, function.NewUsageError(`%s takes a string, such as "module:export", or a reference to a function`, operation)
+	}
+	content, err := i.readContent(arguments[2], "request")
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	a.lastCallID++
+	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host}
+	if err := call.addMemory(callBytes + len(text) + len(content)); err != nil {
+		return quickjs.Undefined, err
+	}
+	call.ctx, call.abort = context.WithCancelCause(a.Context)
+	a.calls[call.id] = call
+	go func() {
+		select {
+		case a.callSlots <- struct{}{}:
+			call.result, call.err = call.execute(operation, head, content)
+			<-a.callSlots
+		case <-call.ctx.Done():
+			call.err = context.Cause(call.ctx)
+		}
+		select {
+		case a.completions <- call:
+		case <-a.ended:
+		}
+	}()
+	return quickjs.NewNumber(float64(call.id)), nil
+}
+
+func (c *actionCall) execute(operation string, head *callHead, content []byte) ([]byte, error) {
+	switch operation {
+	case "runQuery":
+		return c.host.RunQuery(head.Name, head.Arguments)
+	case "runMutation":
+		return c.host.RunMutation(head.Name, head.Arguments, head.IdempotencyKey)
+	case "runAction":
+		return c.host.RunAction(head.Name, head.Arguments)
+	case "schedule":
+		dueTime, err := convertDueTime(head.TimeMs)
+		if err != nil {
+			return nil, err
+		}
+		id, err := c.host.Schedule(head.Name, head.Arguments, dueTime)
+		return strconv.AppendQuote(nil, id), err
+	case "cancel":
+		hasExisted, err := c.host.Cancel(head.Name)
+		return strconv.AppendBool(nil, hasExisted), err
+	}
+	response, err := c.fetch(&head.fetchHead, content)
+	if err != nil {
+		return json.Marshal(err.Error()) // the runtime throws it as a TypeError, which callers do not see
+	}
+	return json.Marshal(response)
+}
+
+func (i *instance) abortCall(arguments []quickjs.Value) (quickjs.Value, error) {
+	if call := i.action.calls[int(arguments[0].GetNumber())]; call != nil {
+		call.abort(errAborted)
+	}
+	return quickjs.Undefined, nil
+}
+
+// settleCall passes the outcome of call to the runtime.
+func (i *instance) settleCall(call *actionCall) (err error) {
+	delete(i.action.calls, call.id)
+	_ = call.addMemory(-call.chargedBytes) // only growth is refused
+	wasAborted := call.ctx.Err() != nil
+	if call.abort(nil); wasAborted {
+		return nil // the runtime has rejected its promise, or the action is ending
+	}
+	var result quickjs.Value
+	content := quickjs.Null
+	if call.err != nil {
+		result, err = i.newCallError(function.ToError(call.err))
+	} else if result, err = i.vm.ParseJSON(string(call.result)); err == nil && call.content != nil {
+		content, err = i.vm.NewArrayBuffer(string(call.content))
+	}
+	if err != nil {
+		return err
+	}
+	_, err = i.callExport(i.actionRuntime, "settleOperation", quickjs.NewNumber(float64(call.id)), quickjs.NewBoolean(call.err != nil), result, content)
+	if call.err == nil { // hostErrors keeps an error
+		i.vm.Release(result)
+		i.vm.Release(content)
+	}
+	return err
+}
+
+// newCallError returns the Error with which a call is rejected, or an error that ends the run.
+func (i *instance) newCallError(cause *function.Error) (quickjs.Value, error) {
+	var err error
+	if cause.IsApplicationError {
+		err = i.rethrowApplicationError(cause)
+	} else {
+		err = i.toException(cause, nil)
+	}
+	if exception, isCatchable := errors.AsType[*quickjs.Exception](err); isCatchable {
+		return exception.Value, nil
+	}
+	return quickjs.Undefined, err
+}
+
+// readContent takes a Content of runtime/action/host.ts. It returns nil for null.
+func (i *instance) readContent(v quickjs.Value, messageKind string) (content []byte, err error) {
+	switch v.Kind() {
+	case quickjs.KindNull:
+	case quickjs.KindString:
+		text, _ := i.vm.GetString(v)
+		content = []byte(text)
+	default:
+		content, err = i.vm.CopyArrayBuffer(v)
+	}
+	if len(content) > function.MaxHTTPBodyBytes {
+		return nil, function.NewLimitError("the %s body has %d bytes; the limit is %d", messageKind, len(content), function.MaxHTTPBodyBytes)
+	}
+	return content, err
+}

@@ -1,0 +1,33 @@
+# Actions and variables
+
+## Problem
+
+An app that was built on the previous release needed an outbox table, leases and a Node.js service of 75 lines to send a text message. Nine tasks on three workers took 39
+lease mutations, and the service needed either public functions or the admin token. A webhook and a secret had no place at all.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Guarantee of a scheduled action | At least once, with a stable id | At most once, as in Convex: a server that dies between the dequeue and the request loses the message, and no app can repair that. Repeats are removable with an idempotency key |
+| Stored form of a lease | The job moves to the end of its lease in the same queue. Expiry, takeover and `job list` needed no new code | A lease for each server, which would save the renewals, but needs a second queue and a scan of the owners |
+| Renewals | The lease doubles from 10 s to 60 s | A fixed 10 s, which is 1,000 commits a second for 5,000 waiting actions, against about 200 |
+| An expired lease | No failed attempt | Counting it: with `maxAttempts: 1` the action might never start. The cost is that a Go action that ends its process is repeated without limit |
+| Idempotency keys | A key of its own, in the mutation's transaction, under a period of 7 days | A request id derived from the key. Request records expire by the time in the id, and the id of a webhook's event has none |
+| Transport of a client's call | HTTP, with a request record before the start | The WebSocket: a move or a drain would lose the answer of every long action. Plain HTTP: browsers and proxies repeat a POST on a broken connection. The record costs one commit |
+| Routes | Functions named `http:POST /path` | A table in the catalog. As functions they get the deploy's comparison and the check against both languages for nothing |
+| `process.env` | The bundler replaces the expression | A global `process`: libraries test `typeof process`, and would take their path for Node.js. Defining `process.env` also removes the bundler's default of `NODE_ENV`, which had to be restored |
+| Redaction | All values that the process has seen | The values that a run has read: an action passes a secret to a mutation, which logs it |
+| Metadata addresses | Refused in the dialer, after resolution | A check of the URL, which a name or a redirect evades. Refusing all private networks, where the app's own services and every mock are |
+
+## A waiting action
+
+A VM for actions has the same main runtime and a second module, and a pool of its own, so the VMs of queries gained only one lazy global and two host functions. Three things would have
+grown with the number of waiting actions:
+
+- The watchdog samples each run ten times a second. A waiting run now stops its timer, and the limit of 5 s applies between two waits.
+- The snapshot is half of a VM. A run drops it after 2 s, and its VM is then not reused.
+- Each finished job leaves a tombstone 10 s ahead in the queue. Every scan for due jobs would have passed 10 s of them, so a scan now ends 1 s ahead unless that range was empty.
+
+Jobs without capacity first used the list of deferred jobs, which is retried once a second. With room for five actions, 120 jobs took 20 s. A backlog for each function, checked every
+20 ms, takes under 2 s.

@@ -1,0 +1,85 @@
+import { getBackoffMs } from "./backoff.js";
+import { ReadsetError, toError } from "./errors.js";
+import { getAbortReason } from "./platform.js";
+import { createRequestId, decodeError, type Call, type ErrorBody } from "./protocol.js";
+
+/** How often an action that waits for a connection looks for one. */
+const CONNECTION_POLL_MS = 25;
+
+/** The server of the current connection, and the token that it has accepted. */
+export interface ActionTarget {
+  readonly url: string;
+  readonly token: string;
+}
+
+type Answer = { value: unknown; error?: undefined } | { error: ErrorBody };
+
+/**
+ * Runs an action at most once, over HTTP: all its requests have one id, of which a cluster starts at most one.
+ * `findTarget` returns undefined while there is no connection, and throws if the call must end.
+ */
+export async function runAction(
+  call: Call,
+  findTarget: () => ActionTarget | undefined,
+  signals: readonly AbortSignal[],
+): Promise<{ value: unknown }> {
+  const lifetime = new AbortController();
+  const abort = () => lifetime.abort();
+  for (const signal of signals) signal.addEventListener("abort", abort);
+  let requestId: string | undefined;
+  let isInDoubt = false;
+  try {
+    for (let failureCount = 0; ;) {
+      for (const signal of signals) if (signal.aborted) throw getAbortReason(signal);
+      const target = findTarget();
+      if (target === undefined) {
+        await sleep(CONNECTION_POLL_MS, lifetime.signal);
+        continue;
+      }
+      requestId ??= createRequestId();
+      const answer = await sendRequest(target, JSON.stringify({ ...call, requestId }), lifetime.signal);
+      if (answer === undefined) isInDoubt = true;
+      else if (answer.error === undefined) return { value: answer.value };
+      else if (!answer.error.retryable) {
+        // Only a request that has started the action gets one of these errors, so no other has started it.
+        isInDoubt &&= answer.error.code !== "function_error" && answer.error.code !== "function_timeout";
+        throw decodeError(answer.error);
+      }
+      await sleep(getBackoffMs(failureCount++, answer?.error?.retryAfterMs), lifetime.signal);
+    }
+  } catch (cause) {
+    if (!isInDoubt) throw cause;
+    const message = `action ${call.function} may have had effects: ${toError(cause).message}`;
+    throw new ReadsetError("outcome_unknown", message, { cause });
+  } finally {
+    for (const signal of signals) signal.removeEventListener("abort", abort);
+  }
+}
+
+/** Returns undefined if the answer was lost. */
+async function sendRequest(target: ActionTarget, body: string, signal: AbortSignal): Promise<Answer | undefined> {
+  const headers = {
+    "Content-Type": "application/json",
+    ...(target.token && { Authorization: `Bearer ${target.token}` }),
+  };
+  const url = `${target.url.replace(/\/+$/, "")}/v1/action`;
+  const response = await fetch(url, { method: "POST", headers, body, signal }).catch(() => undefined);
+  const answer = (await response?.json().catch(() => undefined)) as Answer | null | undefined;
+  if (answer?.error?.code !== undefined || (response?.ok && answer && "value" in answer)) return answer;
+  if (response === undefined || response.ok || response.status >= 500) return undefined;
+  const message = `a proxy has refused /v1/action with the status ${response.status}`;
+  return { error: { code: "invalid_request", message, retryable: false } };
+}
+
+/** Resolves early when `signal` aborts. */
+function sleep(delayMs: number, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const finish = () => {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", finish);
+      resolve();
+    };
+    const timer = setTimeout(finish, signal.aborted ? 0 : delayMs);
+    signal.addEventListener("abort", finish);
+  });
+}

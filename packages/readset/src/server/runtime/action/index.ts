@@ -1,0 +1,143 @@
+// The server evaluates this module after runtime/index.ts in each VM that runs actions, and calls its exports.
+
+import type { ActionCtx, QueryCtx } from "../../context.js";
+import type { HttpAction } from "../../http.js";
+import { refuseExtraArguments, refuseOptions } from "../../options.js";
+import type { Host } from "../host.js";
+import { defineBuiltIn } from "../platform.js";
+import { createScheduler, getFunctionName } from "../scheduler.js";
+import { tagClasses } from "../web/host.js";
+import { AbortController, AbortSignal } from "./abort.js";
+import { Headers } from "./headers.js";
+import type { ActionHost, Content, Operations, RequestHead, ResponseHead } from "./host.js";
+import { createResponse, findSignal, Request, Response, setHost, takeContent, type RequestInit } from "./messages.js";
+import { Timers } from "./timers.js";
+
+interface PendingOperation {
+  resolve(result: [head: any, content: Content]): void;
+  reject(error: unknown): void;
+}
+
+let host: ActionHost;
+let timers: Timers;
+const pendingOperations = new Map<number, PendingOperation>();
+
+/** Adds the globals of actions, and returns the context that their handlers receive. */
+export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryCtx): ActionCtx {
+  host = Object.setPrototypeOf(actionHost, baseHost);
+  setHost(host);
+  timers = new Timers(host);
+  const globals = {
+    ...tagClasses({ AbortController, AbortSignal, Headers, Request, Response }),
+    fetch,
+    setTimeout: (callback: unknown, delay: unknown, ...values: unknown[]) =>
+      timers.start(callback, delay, values, false),
+    setInterval: (callback: unknown, delay: unknown, ...values: unknown[]) =>
+      timers.start(callback, delay, values, true),
+    clearTimeout: (id: unknown) => timers.stop(id),
+    clearInterval: (id: unknown) => timers.stop(id),
+    performance: { now: host.getElapsedTime },
+  };
+  for (const [name, value] of Object.entries(globals)) defineBuiltIn(globalThis, name, value);
+  installSubtleCrypto();
+  const call = async <Name extends keyof Operations>(name: Name, head: Operations[Name]) =>
+    (await runOperation(name, head, null))[0];
+  return {
+    auth,
+    get jobId() {
+      return host.getJobId();
+    },
+    async runQuery(callee, args, ...extra: []) {
+      refuseExtraArguments("runQuery", extra);
+      return call("runQuery", { name: getFunctionName(callee), args: args ?? {} });
+    },
+    async runMutation(callee, args, options, ...extra: []) {
+      refuseExtraArguments("runMutation", extra);
+      const { idempotencyKey, ...unknownOptions } = options ?? {};
+      refuseOptions("runMutation", unknownOptions);
+      if (idempotencyKey !== undefined && (typeof idempotencyKey !== "string" || idempotencyKey === "")) {
+        throw new TypeError("idempotencyKey must be a string that is not empty");
+      }
+      return call("runMutation", { name: getFunctionName(callee), args: args ?? {}, idempotencyKey });
+    },
+    async runAction(callee, args, ...extra: []) {
+      refuseExtraArguments("runAction", extra);
+      return call("runAction", { name: getFunctionName(callee), args: args ?? {} });
+    },
+    scheduler: createScheduler({
+      getTime: host.getTime,
+      schedule: (time, name, args) => call("schedule", { name, args, time }),
+      cancel: (id) => call("cancel", { name: id }),
+    }),
+    get db(): never {
+      return host.refuse("an action has no ctx.db; use ctx.runQuery and ctx.runMutation");
+    },
+  } as ActionCtx;
+}
+
+/** Its module is evaluated when a run first uses it. */
+function installSubtleCrypto(): void {
+  const unsupported = crypto.subtle;
+  let created: any;
+  const create = () => (created ??= host.importWebModule("../action/subtle").createGlobals(host));
+  Object.defineProperty(crypto, "subtle", { get: () => Object.setPrototypeOf(create().subtle, unsupported) });
+  Object.defineProperty(globalThis, "CryptoKey", { get: () => create().CryptoKey, configurable: true });
+}
+
+function runOperation<Name extends keyof Operations>(
+  name: Name,
+  head: Operations[Name],
+  content: Content,
+  signal?: AbortSignal,
+): Promise<[head: any, content: Content]> {
+  signal?.throwIfAborted();
+  const id = host.startOperation(name, head, content);
+  // Only an error that is created here has the stack of the caller.
+  const { stack } = new Error();
+  const abort = () => {
+    host.abortOperation(id);
+    pendingOperations.get(id)?.reject(signal!.reason);
+  };
+  signal?.addEventListener("abort", abort);
+  return new Promise<[any, Content]>((resolve, reject) => {
+    const rejectWithStack = (error: any) => reject(signal?.aborted ? error : Object.assign(error, { stack }));
+    pendingOperations.set(id, { resolve, reject: rejectWithStack });
+  }).finally(() => {
+    pendingOperations.delete(id);
+    signal?.removeEventListener("abort", abort);
+  });
+}
+
+/** `result` is an error, or else the head of the operation's result. */
+export function settleOperation(id: number, isFailure: boolean, result: unknown, content: Content): void {
+  if (isFailure) pendingOperations.get(id)?.reject(result);
+  else pendingOperations.get(id)?.resolve([result, content]);
+}
+
+export function runNextTimer(): number {
+  return timers.runNext();
+}
+
+async function fetch(input: unknown, init?: RequestInit): Promise<Response> {
+  const request = new Request(input, init);
+  const { method, url, redirect } = request;
+  const signal = findSignal(request);
+  const head = { method, url, redirect, headers: [...request.headers], hasSignal: signal !== undefined };
+  const [responseHead, content] = await runOperation("fetch", head, takeContent(request), signal);
+  if (typeof responseHead !== "string") return createResponse(responseHead, content);
+  throw new TypeError(`fetch failed: ${responseHead}`);
+}
+
+/** Calls the handler of a route. */
+export async function serveRequest(
+  handler: HttpAction["handler"],
+  ctx: ActionCtx,
+  { url, ...head }: RequestHead,
+  content: ArrayBuffer,
+): Promise<[head: ResponseHead, content: Content]> {
+  const hasBody = content.byteLength > 0 && head.method !== "GET" && head.method !== "HEAD";
+  const response: unknown = await handler(ctx, new Request(url, { ...head, body: hasBody ? content : null }) as never);
+  if (!(response instanceof Response)) throw new TypeError("an HTTP action must return a Response");
+  const { status, statusText } = response;
+  return [{ status, statusText, headers: [...response.headers] }, takeContent(response)];
+}
