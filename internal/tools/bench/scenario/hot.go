@@ -164,6 +164,9 @@ func (r *run) measureHerd(ctx context.Context, options HotOptions, result string
 			// More different results than the servers' share of the fleet's are an overload.
 			window.AllowsLateUpdates = hot.deliveryBound > checker.MaxPushDelay
 			window.ServerFailureTime = window.Start
+			if err := m.restartServers(ctx); err != nil { // a server that is killed has no profile
+				return err
+			}
 			return r.withProfiles(ctx, result+"-"+name, steadyDuration, func() error { return m.perform(ctx, herd) })
 		})
 		if err != nil {
@@ -194,17 +197,19 @@ func (m *hotMeasurement) perform(ctx context.Context, herd generator.Herd) error
 		if err := m.cluster.DeployNewVersion(ctx); err != nil {
 			return err
 		}
-	case "reconnect":
-		if err := m.cluster.CrashAndRestart(ctx, m.findBusiestServer()); err != nil {
-			return err
-		}
-	case "cold":
-		// Only a restart empties the cache of a server that has subscribers.
-		if err := m.cluster.CrashAndRestart(ctx, m.cluster.ListServers()...); err != nil {
-			return err
-		}
 	}
 	return m.writeBurst(ctx, 1)
+}
+
+func (m *hotMeasurement) restartServers(ctx context.Context) error {
+	switch m.Variant {
+	case "reconnect":
+		return m.cluster.CrashAndRestart(ctx, m.findBusiestServer())
+	case "cold":
+		// Only a restart empties the cache of a server that has subscribers.
+		return m.cluster.CrashAndRestart(ctx, m.cluster.ListServers()...)
+	}
+	return nil
 }
 
 // writeBurst sends count writes, and returns once the whole herd holds a label after the last.
