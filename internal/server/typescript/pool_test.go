@@ -1,8 +1,10 @@
 package typescript
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +28,39 @@ func (s stalledSnapshot) Get([]byte) ([]byte, error) {
 	return nil, nil
 }
 
+func runStalledQueries(t *testing.T, get *boundFunction, runCount int) {
+	var waiting, running sync.WaitGroup
+	waiting.Add(runCount)
+	for range runCount {
+		running.Go(func() {
+			if _, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{waiting: &waiting}}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+}
+
+func TestSurplusVMsServeLaterRunsAndAreClosedOnceUnused(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const runCount = 8
+	app := newTestApp(t, `export const get = query({ args: {}, handler: ({ db }) => db.get("loads", "a") });`)
+	get := app.findFunction("app:get").(*boundFunction)
+	pool := get.instances
+	pool.limitBytes, pool.isCheckPending = 0, true // the test makes the checks
+	pool.idleBytes.Store(1 << 40)                  // so that no VM stays for the processor
+	runStalledQueries(t, get, runCount)
+	first := slices.Clone(pool.surplus)
+	require.Len(t, first, runCount)
+	pool.closeUnused()
+	runStalledQueries(t, get, runCount/2)
+	require.Equal(t, listAddresses(first), listAddresses(pool.surplus))
+	pool.closeUnused()
+	require.Equal(t, listAddresses(first[runCount/2:]), listAddresses(pool.surplus))
+	pool.closeUnused()
+	require.Empty(t, pool.surplus)
+}
+
 func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
@@ -37,16 +72,12 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 	// Under the race detector, sync.Pool drops a random quarter of its items, so an attempt can leave none.
 	for attemptCount, idleCount := 0, 0; idleCount == 0; attemptCount++ {
 		require.Less(t, attemptCount, 20, "no VM stayed idle")
-		var waiting, running sync.WaitGroup
-		waiting.Add(runCount)
-		for range runCount {
-			running.Go(func() {
-				if _, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{waiting: &waiting}}); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		running.Wait()
+		runStalledQueries(t, get, runCount)
+		require.Eventually(t, func() bool {
+			pool.mutex.Lock()
+			defer pool.mutex.Unlock()
+			return len(pool.surplus) == 0
+		}, 10*time.Second, 10*time.Millisecond)
 		require.Positive(t, pool.idleBytes.Load(), "every VM was closed")
 		for pool.idle.Get() != nil { // drops them, as a collection does
 			idleCount++
@@ -54,4 +85,12 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 		require.Less(t, idleCount, limitBytes>>20)
 		require.Eventually(t, func() bool { runtime.GC(); return pool.idleBytes.Load() == 0 }, 10*time.Second, 10*time.Millisecond)
 	}
+}
+
+func listAddresses(instances []*instance) (addresses []string) {
+	for _, listed := range instances {
+		addresses = append(addresses, fmt.Sprintf("%p", listed))
+	}
+	slices.Sort(addresses)
+	return addresses
 }
