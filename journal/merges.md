@@ -93,6 +93,19 @@ does not mark its splits, since a backup of an old cluster has all the regions t
 
 The drain, the directory, the fence and the order of a snapshot and the deletion of its source are covered by the simulation (`scripted_merges.go`), with 15 breakages.
 
+## An old cluster
+
+`TestUpgradeMergesManyRegions`: three nodes and two servers of d8c76a2 with 20,008 regions, all on four busy cores, under the checked load of the promise test, with `--merge-delay 20s`. One run, whose 29,195 mutations passed the checker:
+
+| Phase | Duration | Longest time between commits | Regions afterwards |
+|---|---|---|---|
+| Upgrade of the three storage nodes | 22 s | 1.45 s | 20,008 |
+| A node is dead for 10 s | 15 s | 0.53 s | 20,008 |
+| Upgrade of the servers | 10 s | 0.36 s | 19,752 |
+| Merges | 17 s | 0.26 s | 8,769 |
+| A node is dead for 10 s, which stops them | 12 s | 0.48 s | 8,744 |
+| Merges | 20 s | 0.08 s | 5 |
+
 ## Options rejected
 
 - **A quorum of the source, with its log tail inside the merge command.** It merges while a store is down, but a slow replica must then replay a foreign log. Merges are never urgent.

@@ -6,13 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -84,25 +85,74 @@ func TestReleaseRetryDoesNotRunAgainAfterARestore(t *testing.T) {
 }
 
 func TestReleaseRecordsSurviveABackupAfterTheUpgrade(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
+	runForEachRelease(t, func(_ *testing.T, f *releaseFixture) {
 		f.setClockAfterKill(upgradeDelay)
 		f.openDataDirectory()
-		directory := t.TempDir()
-		_, err := runCommand(t, "backup", directory, "--join", strings.Join(f.cluster.GetStorageAddresses(), ","))
-		require.NoError(t, err)
-		var manifest struct{ Backup struct{ Timestamp uint64 } }
-		contents, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
-		require.NoError(t, errors.Join(err, json.Unmarshal(contents, &manifest)))
-		f.restoreBackup(directory, manifest.Backup.Timestamp)
-		// The backup has the records of the ids that are dated after it, and the other ids have expired.
-		isAhead := func(request *releaseRequest) bool {
-			return request.getTime().UnixMicro() >= int64(manifest.Backup.Timestamp)
-		}
-		for _, request := range slices.DeleteFunc(slices.Clone(f.Requests), isAhead) {
-			reply := f.sendRequest(request)
-			require.NotNil(t, reply.Error, request.ID)
-			require.Equal(t, "request_expired", reply.Error.Code)
-		}
-		f.requireStoredReplies(isAhead)
+		f.requireRecordsSurviveABackup()
 	})
+}
+
+func (f *releaseFixture) runAdminCommand(arguments ...string) (string, error) {
+	return (&testCluster{Cluster: f.cluster, t: f.t}).runAdminCommand(arguments...)
+}
+
+func (f *releaseFixture) requireRecordsSurviveABackup() {
+	t, directory := f.t, f.t.TempDir()
+	_, err := f.runAdminCommand("backup", directory)
+	require.NoError(t, err)
+	var manifest struct{ Backup struct{ Timestamp uint64 } }
+	contents, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(contents, &manifest)))
+	f.restoreBackup(directory, manifest.Backup.Timestamp)
+	// The backup has the records of the ids that are dated after it, and the other ids have expired.
+	isAhead := func(request *releaseRequest) bool {
+		return request.getTime().UnixMicro() >= int64(manifest.Backup.Timestamp)
+	}
+	for _, request := range slices.DeleteFunc(slices.Clone(f.Requests), isAhead) {
+		reply := f.sendRequest(request)
+		require.NotNil(t, reply.Error, request.ID)
+		require.Equal(t, "request_expired", reply.Error.Code)
+	}
+	f.requireStoredReplies(isAhead)
+}
+
+// mergeRegions merges each region that allows it, from the last to the second, and returns the other regions' errors.
+func (f *releaseFixture) mergeRegions() (refusals []error) {
+	c := &testCluster{Cluster: f.cluster, t: f.t}
+	waitUntil(f.t, "the cluster version has risen", func() bool { return c.getHealth().ClusterVersion == clusterversion.Latest })
+	for _, region := range slices.Backward(c.listRegions()[2:]) {
+		if _, err := f.runAdminCommand("region", "merge", strconv.FormatUint(region.ID, 10)); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	require.Len(f.t, c.listRegions(), 2+len(refusals))
+	return refusals
+}
+
+func TestReleaseRequestRunsOnceAcrossTheUpgradeADeployASplitAMergeAndARestore(t *testing.T) {
+	f := extractFixture(t, "d8c76a2")
+	f.setClockAfterKill(upgradeDelay)
+	f.openDataDirectory()
+	f.requireStoredReplies(isAnyRequest)
+	f.requireWritable() // which deploys
+	f.requireStoredReplies(isAnyRequest)
+	_, err := f.runAdminCommand("region", "split", "--key", "0140,0180,01c0")
+	require.NoError(t, err)
+	f.requireStoredReplies(isAnyRequest)
+	require.Empty(t, f.mergeRegions())
+	f.requireStoredReplies(isAnyRequest)
+	f.requireJobsRunOnce()
+	f.requireRecordsSurviveABackup()
+}
+
+func TestReleaseRegionWithRecordsAtItsStartIsNotMerged(t *testing.T) {
+	f := extractFixture(t, "a97cea8")
+	f.setClockAfterKill(upgradeDelay)
+	f.openDataDirectory()
+	refusals := f.mergeRegions()
+	require.NotEmpty(t, refusals)
+	for _, err := range refusals {
+		require.ErrorContains(t, err, "request records of format version 1")
+	}
+	f.requireStoredReplies(isAnyRequest)
 }

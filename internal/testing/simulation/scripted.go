@@ -96,6 +96,7 @@ var scriptedScenarios = []scenario{
 	{"merge-races-abort", useFixedLayout, runMergeRacesAbort},
 	{"merge-with-slow-target", useSmallLimits, runMergeWithSlowTarget},
 	{"merge-skipped-by-snapshot", useShortLogs, runMergeSkippedBySnapshot},
+	{"merge-after-abandoned-snapshot", useShortLogs, runMergeAfterAbandonedSnapshot},
 	{"merge-beside-doubt", useShortRetention, runMergeBesideDoubt},
 	{"merge-with-lagging-leader", useScriptedCommits, runMergeWithLaggingLeader},
 	{"stale-leader-merge", useScriptedCommits, runStaleLeaderOfSource},

@@ -184,6 +184,32 @@ func runMergeSkippedBySnapshot(w *world) {
 	l.c.start()
 }
 
+// runMergeAfterAbandonedSnapshot begins a snapshot from after the merge, and then lets another leader catch the replica up from its log.
+func runMergeAfterAbandonedSnapshot(w *world) {
+	defer w.beginOutage(history.Outage{})()
+	w.config.tuning.CheckpointInterval = time.Hour // for the nodes that restart, which so keep their logs
+	w.applyNodeFault(findFault(nodeFaults, "power-loss"), w.nodes[0], 0)
+	w.waitUntilRecovered()
+	l := w.arrangeRegions()
+	w.moveRegion(wire.SystemRegionID, l.d, l.a, l.e)
+	wait := w.startMerge(l.rowRegionID)
+	w.requireMessage(messageFilter{kind: mergeCommits})
+	l.c.losePower()
+	wait()
+	w.sleep(time.Second)
+	l.c.start()
+	w.requireMessage(messageFilter{snapshotChunks, l.b.address, l.c.address})
+	w.sleepBetween(0, choose(w, 0, 50*time.Millisecond))
+	l.b.losePower()
+	if w.DrawBool(0.3) {
+		w.sleepBetween(0, 10*time.Millisecond)
+		l.c.losePower()
+		l.c.start()
+	}
+	w.sleep(2 * time.Second)
+	l.b.start()
+}
+
 // runMergeBesideDoubt absorbs one participant of a transaction while the other is in doubt, into that participant or into a third region.
 // The transaction has committed, or else the source has never prepared it. In the end every outcome must be dropped.
 func runMergeBesideDoubt(w *world) {
@@ -219,19 +245,26 @@ func runMergeBesideDoubt(w *world) {
 	})
 }
 
-// runMergeWithLaggingLeader asks the source's frozen leader for a row that the target has changed, before its store has applied the merge.
+// runMergeWithLaggingLeader asks the source's frozen leader for a row that the target is changing. Only the target's leader has learned
+// that the merge is committed, so the source still has a quorum.
 func runMergeWithLaggingLeader(w *world) {
 	l := w.arrangeRegions()
-	targetID := w.getFirstRegionID()
+	targetID, r := w.getFirstRegionID(), w.newRowRequest()
 	w.stopSubscribers()
 	w.stopMutators()
+	w.commitOn(w.servers[1], w.newRowRequest())
 	w.emptyCache(w.servers[0])
 	defer w.beginOutage(history.Outage{})()
-	defer w.isolateReplica(targetID, l.a)()
 	defer w.dropMessages(messageFilter{routes, l.b.address, w.servers[0].address})()
-	w.mergeRegion(l.rowRegionID)
-	w.commitOn(w.servers[1], w.newRowRequest())
+	wait := w.startMerge(l.rowRegionID)
+	w.requireMessage(messageFilter{mergeCommands, l.b.address, l.c.address})
+	heal := w.interceptRaftMessages(targetID, dropVerdict, func(from, _ string, _ *wire.RaftMessage) bool { return from == l.b.address })
+	wait()
+	w.startAttempt(r, w.servers[1], recoveryTimeout)
+	w.sleep(100 * time.Millisecond)
 	w.tryRead(w.servers[0])
+	heal()
+	w.commitOn(w.servers[1], r)
 }
 
 // runStaleLeaderOfSource asks a stale leader, whose replica was removed, for a row that only the target of a merge has changed. The target's
