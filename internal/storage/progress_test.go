@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -32,5 +33,28 @@ func TestLeaderThatVanishesFromALiveStoreIsReplaced(t *testing.T) {
 		})
 		c.write("v", "a")
 		require.Equal(t, "v", c.read("a"))
+	})
+}
+
+func TestSlowReadOfTheLogForAFollowerDelaysNoCommit(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		image := c.nodes[2].kill(true)
+		for range 100 {
+			c.writeWithoutRecord("v", "a")
+		}
+		c.sleep(25 * time.Second) // until checkpoints have moved the entries out of memory
+		leaderEngine := c.nodes[0].engine
+		require.Greater(t, c.countKeys(0, 'l'), 100)
+		leaderEngine.slowSpan, leaderEngine.stepTime = keys.SpansByKind["raft_log"], 20*time.Millisecond
+		snapshotBytes := c.countSnapshotBytes()
+		c.startNode(2, image)
+		for range 100 {
+			startTime := c.host.Now()
+			c.writeWithoutRecord("v", "a")
+			require.Less(t, c.host.Now()-startTime, 50*time.Millisecond)
+			c.sleep(50 * time.Millisecond)
+		}
+		require.Empty(t, c.findRegion("a").LaggingStoreIds)
+		require.Zero(t, *snapshotBytes)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/raftlog"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
 )
@@ -24,19 +25,25 @@ import (
 // absorbedReplicaID is in the tombstone of an absorbed region, which so refuses every replica.
 const absorbedReplicaID = math.MaxUint64
 
+// stoppedReplica is a frozen replica that has left its actor.
+type stoppedReplica struct {
+	*region.State
+	log *raftlog.Log
+}
+
 var errInterrupted = errors.New("the node is stopping")
 
 // takeSource sets a.source, and reports false unless the region is frozen for an attempt that isCommitted accepts. It blocks until
 // the source's actor has run, which waits only for regions further right.
 func (a *actor) takeSource(regionID uint64, isCommitted func(source *region.State) bool) bool {
 	if a.source != nil {
-		return a.source.Region.Id == regionID && isCommitted(a.source)
+		return a.source.Region.Id == regionID && isCommitted(a.source.State)
 	}
-	var source *region.State
+	var source *stoppedReplica
 	other, done := a.table.getActor(regionID), a.table.Host.NewSignal()
 	other.Post(func() {
 		if state := other.getState(); state != nil && state.Freeze != nil && isCommitted(state) {
-			source = other.detachState()
+			source = other.detachReplica()
 		}
 		done.Notify()
 	}, true)
@@ -51,17 +58,16 @@ func (a *actor) takeSource(regionID uint64, isCommitted func(source *region.Stat
 	return source != nil
 }
 
-// detachState stops a frozen replica for the rest of the store's run. Its checkpoint replaces the periodic checkpoints that it will miss.
-func (a *actor) detachState() *region.State {
+// detachReplica stops a frozen replica for the rest of the store's run. Its checkpoint replaces the periodic checkpoints that it will miss.
+func (a *actor) detachReplica() *stoppedReplica {
 	r := a.replica
 	a.stopReplica()
 	a.writeCheckpoint()
 	a.disk.Flush()
-	r.State.Detach()
 	r.Close()
 	a.replica, a.destroyedID, a.isStatusChanged = nil, absorbedReplicaID, true
 	a.retireIfAbsorbed()
-	return r.State
+	return &stoppedReplica{r.State, r.Log}
 }
 
 func (a *actor) absorbSource(merge *format.Merge) {
@@ -69,7 +75,7 @@ func (a *actor) absorbSource(merge *format.Merge) {
 	if !a.takeSource(attempt.SourceId, func(source *region.State) bool { return source.IsFrozenFor(attempt) }) {
 		disk.Check(fmt.Errorf("corrupt store: region %d absorbs region %d, whose local replica has lost the freeze that it acknowledged", a.regionID, attempt.SourceId))
 	}
-	a.replica.State.Absorb(a.source, merge)
+	a.replica.State.Absorb(a.source.State, merge)
 	if a.leader != nil {
 		a.leader.transactions.ObserveMerge()
 	}
@@ -97,8 +103,8 @@ func (a *actor) deleteSource(firstKey []byte) {
 	if rows := descriptor.GetSpan().Intersect(kv.Span{Start: firstKey, End: descriptor.End}); !rows.IsEmpty() {
 		a.deleteRegionData(&wire.Region{Id: descriptor.Id, Start: rows.Start, End: rows.End})
 	}
-	a.disk.DeleteStored(keys.GetStateSpan(descriptor.Id))
-	a.disk.DeleteStored(keys.GetLogSpan(descriptor.Id))
+	a.source.DeleteCheckpoint(a.disk)
+	a.source.log.DeleteEntries(a.disk)
 	a.disk.Put(keys.GetLogState(descriptor.Id), &format.LogState{ReplicaId: absorbedReplicaID, IsDestroyed: true})
 	a.source = nil
 }
@@ -118,7 +124,7 @@ func (a *actor) takeSourceOfSnapshot(overlappingID uint64, snapshot *wire.Region
 
 // deleteSkippedSource follows the installation of a snapshot. The target may have split again, and then needs only some rows of the source.
 func (a *actor) deleteSkippedSource() {
-	if source := a.source; source != nil && isSkippedBy(source, a.replica.State.Region) {
+	if source := a.source; source != nil && isSkippedBy(source.State, a.replica.State.Region) {
 		a.deleteSource(a.replica.State.Region.End)
 		a.syncEngine()
 		a.table.setSpan(source.Region.Id, nil)
@@ -135,7 +141,7 @@ func (a *actor) resumeSourceDeletion() {
 	if target == nil || target.getState() == nil || !target.getState().Region.GetSpan().Contains(state.Region.Start) {
 		return
 	}
-	target.source = a.detachState()
+	target.source = a.detachReplica()
 	target.deleteSource(target.getState().Region.End)
 	disk.Check(target.disk.Flush().Sync())
 	a.table.setSpan(a.regionID, nil)

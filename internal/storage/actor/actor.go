@@ -61,8 +61,8 @@ type actor struct {
 	checkpoint  checkpoint
 	admission   admission
 	freezeAck   freezeAck
-	// source is the state of a stopped right neighbor, from takeSource until deleteSource.
-	source          *region.State
+	// source is the stopped replica of the right neighbor, from takeSource until deleteSource.
+	source          *stoppedReplica
 	activeUntil     time.Duration // see activeDuration
 	isStatusChanged bool
 }
@@ -161,8 +161,8 @@ func (a *actor) Post(call func(), isUrgent bool) {
 	}
 }
 
-// startTask runs a read of the disk outside the actor, and then calls onDone in a later batch of events. An error stops the node.
-func (a *actor) startTask(read func() error, onDone func()) {
+// StartTask implements replica.Machine. It runs a read of the disk outside the actor, and then calls onDone in a later batch of events. An error stops the node.
+func (a *actor) StartTask(read func() error, onDone func()) {
 	a.table.Tasks.Go(func() {
 		if err := read(); err != nil {
 			a.table.Fail(err)

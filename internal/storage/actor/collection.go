@@ -132,7 +132,7 @@ func hasOnlyExpiredRequests(bucket *format.Bucket, limitMillis uint64) bool {
 // the records that expire.
 func (l *leader) proposeSweep(collect *format.Collect, limitMillis uint64) {
 	reader := l.disk.Flush()
-	l.startTask(func() error {
+	l.StartTask(func() error {
 		for _, span := range collect.SweepSpans {
 			expiredMillis, err := region.FindMaxRequestMillis(reader, span.ToKV(), limitMillis)
 			if err != nil {

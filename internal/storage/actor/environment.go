@@ -88,6 +88,8 @@ type Tuning struct {
 	// CheckpointInterval is the longest time between two checkpoints. Applied entries stay in the Raft log for one more
 	// while every replica is live.
 	CheckpointInterval time.Duration
+	// FragmentBytes is the size from which an append travels in fragments, and their size.
+	FragmentBytes int
 	// SnapshotChunkBytes is the size of one snapshot message.
 	SnapshotChunkBytes int
 	// SnapshotPieceBytes is the size above which a region gets a resumable snapshot, and the most that an interruption repeats.

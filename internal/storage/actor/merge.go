@@ -213,7 +213,7 @@ func (a *actor) syncFreeze(freeze *format.Freeze) {
 			a.WakeBy(a.now)
 		}
 	}
-	a.startTask(a.disk.Flush().Sync, func() {
+	a.StartTask(a.disk.Flush().Sync, func() {
 		if a.replica == r {
 			a.table.WAL.Append(r.Log.RecordCommit(), wal.WaiterFunc(func() { a.Post(onDurable, true) }))
 		}

@@ -148,7 +148,7 @@ func (l *leader) startLongScan(scan func(engine.Reader) error, onDone func()) bo
 		return false
 	}
 	reader := l.disk.Flush()
-	l.startTask(func() error {
+	l.StartTask(func() error {
 		defer t.isMeasuring.Store(false)
 		return scan(reader)
 	}, l.guardCall(onDone))

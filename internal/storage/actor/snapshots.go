@@ -51,7 +51,7 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 		}
 	}
 	transfer.StartRead = func(read func() error, onDone func()) {
-		a.startTask(read, func() {
+		a.StartTask(read, func() {
 			onDone()
 			a.WakeBy(a.now)
 		})

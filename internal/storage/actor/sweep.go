@@ -84,7 +84,7 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 	reader, floors, retainedKeys, dataVersion := a.disk.Flush(), state.Floors, state.GetRetainedKeys(), a.dataVersion.Load()
 	var found garbage
 	s.isReading = true
-	a.startTask(func() (err error) {
+	a.StartTask(func() (err error) {
 		found, err = findGarbage(reader, span, floors, retainedKeys)
 		return err
 	}, func() {

@@ -76,21 +76,6 @@ func ScanReader(reader engine.Reader, span kv.Span, visit func(key, value []byte
 	Check(iterator.Close())
 }
 
-// DeleteStored deletes the committed pairs of span, without committing the batch. It deletes a few pairs one by one, since
-// thousands of range deletions slow every read of the engine.
-func (d *Disk) DeleteStored(span kv.Span) {
-	const maxPointDeleteCount = 64
-	count := 0
-	ScanReader(d.engine, span, func(key, _ []byte) bool {
-		d.Delete(key)
-		count++
-		return count < maxPointDeleteCount
-	})
-	if count == maxPointDeleteCount {
-		d.DeleteRange(span.Start, span.End)
-	}
-}
-
 // Decode parses the value of key.
 func Decode(key, value []byte, record Record) {
 	if err := record.UnmarshalVT(value); err != nil {

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
@@ -40,6 +39,7 @@ type Log struct {
 	tail []*raftpb.Entry
 	// The engine has keys for the indexes in (storedFloor, storedLast]. Those above validLast are outdated.
 	storedFloor, validLast, storedLast uint64
+	fetches                            fetches
 }
 
 type termRun struct {
@@ -176,8 +176,9 @@ func (l *Log) WriteCheckpoint(appliedIndex uint64, keepsApplied bool) {
 		l.Truncate(min(l.getTailFloor(), appliedIndex))
 		floor = max(appliedIndex, l.State.TruncatedIndex)
 	}
-	l.deleteStored(l.storedFloor, min(floor, l.storedLast))
-	l.deleteStored(l.lastIndex, l.storedLast)
+	l.fetches.runs = nil // their followers may be gone
+	l.deleteStored(l.disk, l.storedFloor, min(floor, l.storedLast))
+	l.deleteStored(l.disk, l.lastIndex, l.storedLast)
 	for _, entry := range l.tail {
 		if index := entry.GetIndex(); index > floor && (index <= l.storedFloor || index > l.validLast) {
 			l.disk.Put(keys.GetLogEntry(l.regionID, index), toStoredEntry(entry))
@@ -192,14 +193,17 @@ func (l *Log) WriteCheckpoint(appliedIndex uint64, keepsApplied bool) {
 	}
 }
 
+// DeleteEntries adds the deletion of the last checkpoint's entries to the batch of d. The log must not be used afterwards.
+func (l *Log) DeleteEntries(d *disk.Disk) { l.deleteStored(d, l.storedFloor, l.storedLast) }
+
 // deleteStored deletes the engine's entries in (floor, last].
-func (l *Log) deleteStored(floor, last uint64) {
+func (l *Log) deleteStored(d *disk.Disk, floor, last uint64) {
 	if last > floor+maxPointDeleteCount {
-		l.disk.DeleteRange(keys.GetLogEntry(l.regionID, floor+1), keys.GetLogEntry(l.regionID, last+1))
+		d.DeleteRange(keys.GetLogEntry(l.regionID, floor+1), keys.GetLogEntry(l.regionID, last+1))
 		return
 	}
 	for index := floor + 1; index <= last; index++ {
-		l.disk.Delete(keys.GetLogEntry(l.regionID, index))
+		d.Delete(keys.GetLogEntry(l.regionID, index))
 	}
 }
 
@@ -230,31 +234,25 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return l.terms[l.findTermRun(index)].term, nil
 }
 
-// Entries implements raft.Storage.
+// Entries implements raft.Storage, but never waits for the disk. It returns no entry if low is in the engine and has not been fetched;
+// Raft then sends a follower nothing, or an empty append. See StartFetch.
 func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= l.State.TruncatedIndex {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*raftpb.Entry
+	if floor := l.getTailFloor(); low > floor {
+		return limitEntries(l.tail[low-floor-1:high-floor-1], maxBytes), nil
+	}
+	return l.takeFetched(low, high, maxBytes), nil
+}
+
+// limitEntries returns a copy of the longest prefix within maxBytes, which has at least the first entry.
+func limitEntries(entries []*raftpb.Entry, maxBytes uint64) []*raftpb.Entry {
 	var byteCount uint64
-	hasRoom := true
-	addEntry := func(entry *raftpb.Entry) bool {
-		byteCount += uint64(len(entry.Data) + entryOverhead)
-		if hasRoom = len(entries) == 0 || byteCount <= maxBytes; hasRoom {
-			entries = append(entries, entry)
-		}
-		return hasRoom
-	}
-	tailIndex := l.getTailFloor() + 1
-	if storedEnd := min(high, tailIndex); low < storedEnd {
-		span := kv.Span{Start: keys.GetLogEntry(l.regionID, low), End: keys.GetLogEntry(l.regionID, storedEnd)}
-		l.disk.Scan(span, func(key, value []byte) bool { return addEntry(decodeEntry(key, value, low+uint64(len(entries)))) })
-		if next := low + uint64(len(entries)); hasRoom && next < storedEnd {
-			disk.Check(fmt.Errorf("corrupt Raft log: region %d lacks entry %d", l.regionID, next))
+	for index, entry := range entries {
+		if byteCount += uint64(len(entry.Data) + entryOverhead); index > 0 && byteCount > maxBytes {
+			return slices.Clone(entries[:index])
 		}
 	}
-	for index := max(low, tailIndex); hasRoom && index < high; index++ {
-		addEntry(l.tail[index-tailIndex])
-	}
-	return entries, nil
+	return slices.Clone(entries)
 }

@@ -169,8 +169,10 @@ func (m *logModel) check(t *rapid.T) {
 	require.ErrorIs(t, err, raft.ErrCompacted)
 	_, err = m.log.Term(last + 1)
 	require.ErrorIs(t, err, raft.ErrUnavailable)
-	entries, err := m.log.Entries(first, last+1, math.MaxUint64)
-	require.NoError(t, err)
+	var entries []*raftpb.Entry
+	for index := first; index <= last; index = first + uint64(len(entries)) {
+		entries = append(entries, m.readEntries(index, last+1, math.MaxUint64)...)
+	}
 	require.Equal(t, describeEntries(expected.entries[first:]), describeEntries(entries))
 	require.Equal(t, first <= last, m.log.GetByteCount() > 0)
 	if first > last {
@@ -178,15 +180,48 @@ func (m *logModel) check(t *rapid.T) {
 	}
 	low := rapid.Uint64Range(first, last).Draw(t, "low")
 	high, maxBytes := rapid.Uint64Range(low+1, last+1).Draw(t, "high"), rapid.IntRange(0, 200).Draw(t, "maxBytes")
-	end := low + 1
-	for byteCount := len(expected.entries[low].Data) + entryOverhead; end < high; end++ {
+	end, sourceEnd := low+1, high
+	if floor := m.log.getTailFloor(); low <= floor { // a result ends with the stored entries
+		sourceEnd = min(high, floor+1)
+	}
+	m.log.fetches.runs = nil
+	for byteCount := len(expected.entries[low].Data) + entryOverhead; end < sourceEnd; end++ {
 		if byteCount += len(expected.entries[end].Data) + entryOverhead; byteCount > maxBytes {
 			break
 		}
 	}
-	entries, err = m.log.Entries(low, high, uint64(maxBytes))
+	require.Equal(t, describeEntries(expected.entries[low:end]), describeEntries(m.readEntries(low, high, uint64(maxBytes))))
+}
+
+// readEntries is Entries, with the fetch that it may need.
+func (m *logModel) readEntries(low, high, maxBytes uint64) []*raftpb.Entry {
+	entries, err := m.log.Entries(low, high, maxBytes)
+	disk.Check(err)
+	if len(entries) == 0 {
+		read, finish := m.log.StartFetch()
+		disk.Check(read())
+		finish()
+		entries, err = m.log.Entries(low, high, maxBytes)
+		disk.Check(err)
+	}
+	return entries
+}
+
+func TestFetchOfEntriesThatACheckpointHasDeletedIsDropped(t *testing.T) {
+	m := newLogModel()
+	m.log.Append(&raftpb.Message{Entries: []*raftpb.Entry{newEntry(6, 1), newEntry(7, 1), newEntry(8, 1)}})
+	m.appliedIndex = 8
+	m.writeCheckpoint(true)
+	entries, err := m.log.Entries(6, 9, 1000)
 	require.NoError(t, err)
-	require.Equal(t, describeEntries(expected.entries[low:end]), describeEntries(entries))
+	require.Empty(t, entries)
+	read, finish := m.log.StartFetch()
+	m.log.Truncate(7)
+	m.writeCheckpoint(true)
+	m.disk.Flush()
+	require.NoError(t, read())
+	finish()
+	require.Len(t, m.readEntries(8, 9, 1000), 1)
 }
 
 // A stored entry that a checkpoint leaves behind fails the next Open, so the crashes also find leaked keys.
@@ -229,7 +264,8 @@ func TestGapInTheLogStopsTheNode(t *testing.T) {
 		"lost entry":           replay(2, 10),
 		"truncated entry":      replay(2, firstIndex),
 		"lost key at open":     func(m *logModel) { m.disk.Delete(keys.GetLogEntry(regionID, 7)); openLog(m.disk, 8) },
-		"lost key at read":     func(m *logModel) { m.disk.Delete(keys.GetLogEntry(regionID, 8)); _, _ = m.log.Entries(6, 9, 1000) },
+		"lost key at read":     func(m *logModel) { m.disk.Delete(keys.GetLogEntry(regionID, 8)); m.readEntries(8, 9, 1000) },
+		"lost key in a run":    func(m *logModel) { m.disk.Delete(keys.GetLogEntry(regionID, 7)); m.readEntries(6, 9, 1000) },
 		"undecodable contents": func(m *logModel) { m.disk.Set(keys.GetLogEntry(regionID, 7), []byte{0xff}); openLog(m.disk, 8) },
 	} {
 		m := newLogModel()

@@ -8,7 +8,9 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
 )
 
 // isAllowedWhileFrozen reports whether command leaves the rows, the floors and the outcomes as they are. The replicas of the target
@@ -81,15 +83,18 @@ func (s *State) FindAbsorbedTransaction(id kv.TransactionID) *wire.TransactionSt
 	return &wire.TransactionState{State: wire.TransactionState_ABORTED}
 }
 
-// Detach reads the rest of a frozen state into memory, for Absorb. The state must not be used otherwise afterwards.
-func (s *State) Detach() {
-	for _, chunk := range s.outcomes.chunks {
-		chunk.unsaved = s.readChunk(chunk)
+// DeleteCheckpoint adds the deletion of a frozen state to the batch of d. It must follow WriteCheckpoint. A range deletion for each of
+// thousands of merges would slow every read of the engine.
+func (s *State) DeleteCheckpoint(d *disk.Disk) {
+	for _, kind := range []keys.StateKind{keys.AppliedState, keys.RegionState, keys.AbsorbedRegions} {
+		d.Delete(keys.GetState(s.Region.Id, kind))
 	}
-	s.disk = nil
+	for _, chunk := range s.outcomes.chunks {
+		d.Delete(keys.GetOutcomes(s.Region.Id, chunk.number))
+	}
 }
 
-// Absorb extends the region by its right neighbor source, after Detach. No row moves. A checkpoint has to follow.
+// Absorb extends the region by its right neighbor source, which no other task may use. No row moves. A checkpoint has to follow.
 func (s *State) Absorb(source *State, merge *format.Merge) {
 	merged := s.Region.CloneVT()
 	merged.End, merged.Generation = source.Region.End, max(s.Region.Generation, source.Region.Generation)+1
@@ -102,7 +107,8 @@ func (s *State) Absorb(source *State, merge *format.Merge) {
 	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, source.Applied.MaxRequestMillis)
 	s.Applied.MaxLegacyRequestMillis = max(s.Applied.MaxLegacyRequestMillis, source.Applied.MaxLegacyRequestMillis)
 	for _, chunk := range source.outcomes.chunks {
-		s.outcomes.addChunk(s.outcomes.lastNumber+1, chunk.unsaved).unsaved = chunk.unsaved
+		outcomes := chunk.getOutcomes()
+		s.outcomes.addChunk(s.outcomes.lastNumber+1, outcomes).unsaved = outcomes
 	}
 	s.appendBuckets(source.Buckets, merge.MaxJoinedBucketBytes)
 	s.sweepQueue = append(s.sweepQueue, source.sweepQueue...)

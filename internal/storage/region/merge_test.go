@@ -19,7 +19,6 @@ func newNeighbors(t *testing.T, target *State) (source *State, freeze *format.Co
 }
 
 func absorbState(target, source *State) {
-	source.Detach()
 	target.Absorb(source, &format.Merge{MaxJoinedBucketBytes: 100})
 	target.WriteCheckpoint()
 }

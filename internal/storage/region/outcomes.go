@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"unique"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
@@ -33,9 +34,11 @@ type outcomeTable struct {
 type outcomeChunk struct {
 	number uint64
 	// unsaved is nil once a checkpoint has stored the chunk, which then takes no further outcome.
-	unsaved          *format.Outcomes
+	unsaved *format.Outcomes
+	// saved is the stored value, so that no split or merge waits for the disk. The parts of a split share their equal copies.
+	saved            unique.Handle[string]
 	commitTimestamps map[kv.TransactionID]kv.Timestamp
-	inheritedCount   int // of the outcomes of an inherited chunk, which are only on the disk
+	inheritedCount   int // of the outcomes of an inherited chunk, which have no index
 	participantIDs   map[uint64]struct{}
 	maxCommit        kv.Timestamp
 	minSnapshot      kv.Timestamp
@@ -70,7 +73,7 @@ func (t *outcomeTable) loadChunk(key, value []byte) {
 	if count := len(stored.Nonces); len(stored.SnapshotTimestamps) != count || len(stored.CommitTimestamps) != count {
 		disk.Check(fmt.Errorf("corrupt outcomes at engine key %q: the lists differ in length", key))
 	}
-	t.addChunk(binary.BigEndian.Uint64(key[len(key)-8:]), stored)
+	t.addChunk(binary.BigEndian.Uint64(key[len(key)-8:]), stored).saved = unique.Make(string(value))
 }
 
 func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcomeChunk {
@@ -88,13 +91,13 @@ func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcome
 	return chunk
 }
 
-// readChunk returns the outcomes of chunk, which the caller must not modify.
-func (s *State) readChunk(chunk *outcomeChunk) *format.Outcomes {
-	if chunk.unsaved != nil {
-		return chunk.unsaved
+// getOutcomes returns a value that the caller must not modify.
+func (c *outcomeChunk) getOutcomes() *format.Outcomes {
+	if c.unsaved != nil {
+		return c.unsaved
 	}
 	stored := &format.Outcomes{}
-	s.disk.Load(keys.GetOutcomes(s.Region.Id, chunk.number), stored)
+	disk.Check(stored.UnmarshalVT([]byte(c.saved.Value())))
 	return stored
 }
 
@@ -111,7 +114,7 @@ func (s *State) FindCommits(ids []kv.TransactionID) map[kv.TransactionID]kv.Time
 		if chunk.inheritedCount == 0 || !slices.ContainsFunc(ids, isInRange) {
 			continue
 		}
-		stored := s.readChunk(chunk)
+		stored := chunk.getOutcomes()
 		for index, nonce := range stored.Nonces {
 			id := kv.TransactionID{SnapshotTimestamp: stored.SnapshotTimestamps[index], Nonce: nonce}
 			if _, isRequested := timestamps[id]; isRequested {
@@ -130,7 +133,7 @@ func (s *State) LimitSplitKeys(splitKeys [][]byte, retained *format.RetainedOutc
 	}
 	outcomeCount, childCount, end := 0, 0, s.Region.End
 	for _, chunk := range s.outcomes.chunks {
-		outcomeCount += len(selectInheritedCommits(s.readChunk(chunk), retained).Nonces)
+		outcomeCount += len(selectInheritedCommits(chunk.getOutcomes(), retained).Nonces)
 	}
 	for index, key := range slices.Backward(splitKeys) {
 		if !kv.RequestRecordSpan.Covers(kv.Span{Start: key, End: end}) {
@@ -158,7 +161,7 @@ func (s *State) DescribeRetainedOutcomes(getWatermark, getSettledWatermark func(
 		if chunk.maxCommit <= watermark {
 			continue
 		}
-		stored := s.readChunk(chunk)
+		stored := chunk.getOutcomes()
 		for index, snapshot := range stored.SnapshotTimestamps {
 			if stored.CommitTimestamps[index] > watermark {
 				seconds[snapshot/timestampsPerSecond] = struct{}{}
@@ -181,7 +184,7 @@ func (s *State) copyOutcomes(children []*State, retained *format.RetainedOutcome
 	}
 	remainingCount := maxCopiedOutcomeCount
 	for _, chunk := range s.outcomes.chunks {
-		inherited := selectInheritedCommits(s.readChunk(chunk), retained)
+		inherited := selectInheritedCommits(chunk.getOutcomes(), retained)
 		copyCount := len(inherited.Nonces) * len(children)
 		if copyCount == 0 || retained == nil && copyCount > remainingCount {
 			continue
@@ -240,8 +243,10 @@ func (t *outcomeTable) find(id kv.TransactionID) (commitTimestamp kv.Timestamp, 
 func (t *outcomeTable) writeChunks(d *disk.Disk, regionID uint64) {
 	for _, chunk := range t.chunks {
 		if chunk.unsaved != nil {
-			d.Put(keys.GetOutcomes(regionID, chunk.number), chunk.unsaved)
-			chunk.unsaved = nil
+			value, err := chunk.unsaved.MarshalVT()
+			disk.Check(err)
+			d.Set(keys.GetOutcomes(regionID, chunk.number), value)
+			chunk.unsaved, chunk.saved = nil, unique.Make(string(value))
 		}
 	}
 }

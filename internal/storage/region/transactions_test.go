@@ -183,7 +183,7 @@ func getZeroWatermark(uint64, kv.Timestamp) kv.Timestamp { return 0 }
 func countCopies(children []*State) (copyCount int) {
 	for _, child := range children {
 		for _, chunk := range child.outcomes.chunks {
-			copyCount += len(child.readChunk(chunk).Nonces)
+			copyCount += len(chunk.getOutcomes().Nonces)
 		}
 	}
 	return copyCount
@@ -212,7 +212,7 @@ func TestSplitWithManyKeysCopiesEveryCommitInBoundedSteps(t *testing.T) {
 	}
 }
 
-func TestInheritedCommitsStayOnDiskAndPassToTheNextChild(t *testing.T) {
+func TestInheritedCommitsGetNoIndexAndPassToTheNextChild(t *testing.T) {
 	state, splitKeys := newStateWithOutcomes(1, 2)
 	state.ApplyRefuse(kv.TransactionID{Nonce: 2})
 	for _, key := range splitKeys {

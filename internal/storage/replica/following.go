@@ -110,6 +110,30 @@ func (r *Replica) tickFollowers() {
 	}
 }
 
+// fetchEntries reads the entries that Raft has lacked for a follower, and then has Raft send them.
+func (r *Replica) fetchEntries() {
+	log := r.Log
+	read, finish := log.StartFetch()
+	if read == nil {
+		return
+	}
+	r.Machine.StartTask(read, func() {
+		if r.raft == nil || r.Log != log { // the entries were deleted with their log
+			return
+		}
+		finish()
+		var laggingIDs []uint64
+		r.visitFollowers(func(m *member, progress *tracker.Progress) {
+			if r.IsLeader() && m.isLive() && m.hasResponded && progress.Next <= r.GetAppliedIndex() {
+				laggingIDs = append(laggingIDs, m.Id)
+			}
+		})
+		for _, id := range laggingIDs { // without a context, this confirms no read
+			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.ID, Term: new(r.Term)})
+		}
+	})
+}
+
 func (r *Replica) visitFollowers(visit func(*member, *tracker.Progress)) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if m := r.findMemberByID(id); m != nil && m.peer != nil {

@@ -274,6 +274,11 @@ func (s *store) Apply(entry *raftpb.Entry) {
 	}
 }
 
+func (s *store) StartTask(read func() error, onDone func()) {
+	disk.Check(read())
+	s.Post(onDone, true)
+}
+
 func (s *store) StartSnapshot(replicaID uint64, to *peer.Peer) {
 	g, r := s.group, s.replica
 	header := &wire.RaftMessage{From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()}

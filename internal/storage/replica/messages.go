@@ -136,6 +136,7 @@ func (r *Replica) Process() (hasWorked bool) {
 			}
 		}
 	}
+	r.fetchEntries()
 	if r.isRecovering && r.KnowsLeader() && r.GetAppliedTerm() == r.Term && r.isVerifiedByVoters() {
 		r.setRecovering(false)
 	}

@@ -45,6 +45,9 @@ type Machine interface {
 	// Replica.Tick is called once it does.
 	AdmitElection() bool
 
+	// StartTask runs read on another task, and then onDone before a later Replica.Process.
+	StartTask(read func() error, onDone func())
+
 	// Apply executes a committed entry other than a change of membership, and advances the applied index.
 	Apply(*raftpb.Entry)
 	// ObserveMembership follows a change of membership, of Replica.IsRemovalSettled, or of a follower's lag.
