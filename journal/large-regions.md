@@ -77,8 +77,15 @@ them before it hears that it has committed.
 
 During the lookup, a transaction may be a copy of a transaction that has committed. The randomized test of `txn` found a late resolve that answered such a copy with `ABORTED`. No refusal is final in that phase either.
 
-Three paired runs of `dispatch --scale 0.02` on two busy cores used 0.62, 0.49 and 0.54 storage cores with the change, and 0.57, 0.58 and 0.48 without. The actor still reads the disk for a follower that needs
-old log entries, and for the outcomes of a split or an export.
+Three paired runs of `dispatch --scale 0.02` on two busy cores used 0.62, 0.49 and 0.54 storage cores with the change, and 0.57, 0.58 and 0.48 without. 
+
+Two more reads left the actor later:
+
+- **Old log entries for a follower.** Raft asks for them synchronously. The log answers with none, fetches 4 MiB on another task, and then makes Raft try again. Answering "compacted" instead would start a snapshot.
+- **Outcomes, for a split, a merge or an export.** Applying a split cannot wait for another task, so each stored chunk now stays in memory, at 24 bytes an outcome beside the index. The parts of a split have equal
+  copies, which `unique.Make` shares also after a restart.
+
+A follower still reads its own state once after it has installed a snapshot.
 
 ## Placement by bytes
 
@@ -91,4 +98,16 @@ One weight for count, writes and bytes lets empty regions make up for bytes. So 
 
 With 4 to 12 stores the result is 1.04 to 1.08. Hot regions are still placed by their writes only.
 
-Only a leader sends snapshots, at a limited rate. With few regions of uneven sizes one node had most of a repair to send, so placement first moves leaderships until the backlogs are even.
+## Senders of a repair
+
+Only a leader sends snapshots, at a limited rate. The first rule moved the leaderships of *waiting* regions until the backlogs were even. It gained nothing on real nodes, and its test only summed the bytes of each
+sender. A recipient takes two large regions at a time, and both could come from one sender, while the other's backlog waited. Now a store that sends two regions hands one to a voter that sends none, which continues
+the snapshot, and the largest regions start first. That replaced the backlogs. In the planner's model, where two senders need 300 s:
+
+| Regions, GiB | Even backlogs | With a sender's restart | Handing over | With a sender's restart |
+|---|---|---|---|---|
+| 1, 2, 3, 4, 10 | 542 s | 542 s | 302 s | 310 s |
+| 5, 5, 5, 5 | 452 s | 452 s | 301 s | 309 s |
+| 10, 10 | 301 s | 601 s | 301 s | 308 s |
+
+Pieces from followers would also share the last region between two senders. They need a second protocol for who retains the log, and were not built.

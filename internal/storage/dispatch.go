@@ -79,7 +79,7 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 		} else if isValid {
 			n.regions.ReceivePeerBatch(sender, body.PeerBatch)
 		}
-		return !isValid
+		return !isValid || len(body.PeerBatch.Fragments) > 0 || body.PeerBatch.FragmentAck != 0
 	case *wire.Message_TimestampsRequest:
 		if body.TimestampsRequest.GetIsRelayed() {
 			n.OracleClient.Forward(to, body.TimestampsRequest)

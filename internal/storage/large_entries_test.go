@@ -1,8 +1,8 @@
 package storage_test
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -31,6 +30,22 @@ func (c *testCluster) limitBandwidth(timePerByte time.Duration) {
 	})
 }
 
+// measureLargestAppend returns the size of the largest append that is sent in fragments from now on.
+func (c *testCluster) measureLargestAppend() *int {
+	maxBytes, byteCounts := new(int), map[[2]string]int{}
+	c.observeMessages(func(packet network.Packet, message *wire.Message) {
+		link := [2]string{packet.From, packet.To}
+		for _, fragment := range message.GetPeerBatch().GetFragments() {
+			if fragment.IsFirst {
+				byteCounts[link] = 0
+			}
+			byteCounts[link] += len(fragment.Data)
+			*maxBytes = max(*maxBytes, byteCounts[link])
+		}
+	})
+	return maxBytes
+}
+
 // The transaction takes each link far longer than the timeout of a peer, but no message has more than one of its values.
 func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
 	for index, valueBytes := range []int{2 << 20, kv.MaxValueBytes, kv.MaxValueBytes, kv.MaxValueBytes} {
@@ -38,42 +53,61 @@ func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
 			c.write("small", "a")
 			c.sleep(10 * time.Second)
 			c.limitBandwidth(60 * time.Nanosecond)
-			preVoteCount, maxBatchBytes := c.countPreVotes(), 0
-			c.observeMessages(func(_ network.Packet, message *wire.Message) {
-				maxBatchBytes = max(maxBatchBytes, message.GetPeerBatch().SizeVT())
-			})
+			preVoteCount, maxAppendBytes := c.countPreVotes(), c.measureLargestAppend()
 			value := strings.Repeat("v", valueBytes)
 			_, err := c.client.Commit(c.newTransaction(value, "a", "b", "c", "d", "e", "f"), timeout)
 			require.NoError(t, err)
-			require.InEpsilon(t, valueBytes, maxBatchBytes, 0.01)
+			require.InEpsilon(t, valueBytes, *maxAppendBytes, 0.01)
 			require.Zero(t, *preVoteCount)
 			require.Len(t, c.read("f"), valueBytes)
 		})
 	}
 }
 
-// checkCommitOnSlowLinks writes a value of the largest size to each key, at 4 MB/s on every link.
-func (c *testCluster) checkCommitOnSlowLinks(keys ...string) error {
-	c.write("small", "a")
-	c.sleep(10 * time.Second)
-	c.network.TimePerByte = 250 * time.Nanosecond
-	preVoteCount := c.countPreVotes()
-	_, err := c.client.Commit(c.newTransaction(strings.Repeat("v", kv.MaxValueBytes), keys...), timeout)
-	if c.sleep(time.Second); *preVoteCount > 0 {
-		err = errors.Join(err, fmt.Errorf("replicas sent %d pre-votes", *preVoteCount))
-	}
-	return err
+// runCommitOnSlowLinks writes a value of valueBytes to each key, at 4 MB/s on every link. Meanwhile another client writes to another
+// region with the same leader.
+func runCommitOnSlowLinks(t *testing.T, seed uint64, valueBytes int, keys ...string) {
+	const timePerByte = 250 * time.Nanosecond
+	runSeededCluster(t, seed, 3, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("z")
+		c.write("small", "a")
+		for _, key := range []string{"a", "z"} {
+			c.moveRegion(c.findRegion(key).Region.Id, 0, 1, 2)
+		}
+		writer, writerProcess := c.newClient("writer")
+		c.sleep(10 * time.Second)
+		c.network.TimePerByte = timePerByte
+		preVoteCount, transaction := c.countPreVotes(), c.newTransaction(strings.Repeat("v", valueBytes), keys...)
+		var err error
+		isDone := false
+		writerProcess.Go(func() {
+			// The bytes cross one link to the leader, and then another to each follower.
+			_, err = writer.Commit(transaction, time.Second+2*time.Duration(len(keys)*valueBytes)*timePerByte*5/4)
+			isDone = true
+		})
+		for ; !isDone; c.sleep(100 * time.Millisecond) {
+			startTime := c.host.Now()
+			c.writeWithoutRecord("v", "z")
+			require.Less(t, c.host.Now()-startTime, 250*time.Millisecond)
+		}
+		require.NoError(t, err)
+		c.sleep(time.Second)
+		require.Zero(t, *preVoteCount)
+	})
 }
 
 func TestValueThatTakesItsLinkASecondCausesNoElection(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) { require.NoError(t, c.checkCommitOnSlowLinks("a")) })
+	runCommitOnSlowLinks(t, 1, kv.MaxValueBytes, "a")
 }
 
-// A backlog that lasts over 3 s counts as that of a slow node.
-func TestKnownIssueSeveralLargeValuesOnSlowLinksCauseElections(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		knownissue.ExpectFailure(t, c.checkCommitOnSlowLinks("a", "b", "c", "d", "e", "f"))
-	})
+func TestSeveralLargeValuesOnSlowLinksCauseNoElection(t *testing.T) {
+	for seed := range uint64(*seedCount / 4) {
+		runCommitOnSlowLinks(t, seed, kv.MaxValueBytes, "a", "b", "c", "d", "e", "f")
+	}
+}
+
+func TestManyRowsOnSlowLinksCauseNoElection(t *testing.T) {
+	runCommitOnSlowLinks(t, 1, 16<<10, listKeys("a", 1500)...)
 }
 
 // An entry above the limit of a frame could never be replicated.
@@ -81,10 +115,7 @@ func TestConcurrentLargeRepliesDoNotShareALogEntry(t *testing.T) {
 	const replyBytes, transactionCount = 1 << 20, 16
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.write("small", "a")
-		maxBatchBytes, commitCount := 0, 0
-		c.observeMessages(func(_ network.Packet, message *wire.Message) {
-			maxBatchBytes = max(maxBatchBytes, message.GetPeerBatch().SizeVT())
-		})
+		maxAppendBytes, commitCount := c.measureLargestAppend(), 0
 		var transactions []*kv.Transaction
 		for range transactionCount {
 			transaction := c.newTransaction("")
@@ -100,7 +131,7 @@ func TestConcurrentLargeRepliesDoNotShareALogEntry(t *testing.T) {
 		}
 		c.client.Flush()
 		c.waitUntil("all have committed", timeout, func() bool { return commitCount == transactionCount })
-		require.InEpsilon(t, replyBytes, maxBatchBytes, 0.01)
+		require.InEpsilon(t, replyBytes, *maxAppendBytes, 0.01)
 	})
 }
 
@@ -119,13 +150,13 @@ func TestLeaderThatFailsDuringALargeTransactionIsReplacedInTime(t *testing.T) {
 				c.sleep(10 * time.Second)
 				leaderAddress, started := "", c.host.NewSignal()
 				removeRule := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
-					isLarge := message.GetPeerBatch().SizeVT() > 1<<20
-					if isLarge && leaderAddress == "" {
+					fragments := message.GetPeerBatch().GetFragments()
+					if leaderAddress == "" && slices.ContainsFunc(fragments, (*wire.Fragment).GetIsLast) {
 						leaderAddress = packet.From
 						started.Notify()
 						return false // one follower has the first part
 					}
-					return isLarge
+					return leaderAddress != "" && len(fragments) > 0
 				})
 				var keys []string
 				for index := range 15 {

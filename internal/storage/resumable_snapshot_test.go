@@ -66,6 +66,11 @@ func TestInterruptedSnapshotResumesUnderWrites(t *testing.T) {
 				require.NoError(c.t, c.client.SetStoreState(c.getStoreID(0), wire.StoreRecord_DRAINING, timeout))
 				c.nodes[0].Go(func() { c.nodes[0].node.Drain(time.Second) })
 			},
+			"other sender": func(c *testCluster) {
+				operation := &wire.Operation{RegionId: c.findRegion("a").Region.Id, VoterStoreIds: c.getStoreIDs(0, 1, 2), LeaderStoreId: c.getStoreID(1), IsLeaderFirst: true}
+				require.NotNil(c.t, c.call(0, newMessage(operation)).GetDone())
+				c.waitUntil("the other voter leads", 2*time.Second, func() bool { return c.findRegion("a").LeaderStoreId == operation.LeaderStoreId })
+			},
 			"stall": func(c *testCluster) {
 				defer c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
 					return len(message.GetPeerBatch().GetSnapshotAcks()) > 0

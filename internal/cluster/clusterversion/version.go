@@ -36,6 +36,8 @@ const (
 	PrepareNotices
 	// Actions adds actions, jobs with a lease, and variables.
 	Actions
+	// Fragments sends large appends between storage nodes in fragments, between which other messages pass.
+	Fragments
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -1010,6 +1010,7 @@ type Operation struct {
 	// Instead of voters and a leader: the left neighbor, on the same stores, that is to absorb the region. is_manual then overrides
 	// RegionReport.has_manual_start.
 	MergeTarget   *Region `protobuf:"bytes,7,opt,name=merge_target,json=mergeTarget,proto3" json:"merge_target,omitempty"`
+	IsLeaderFirst bool    `protobuf:"varint,8,opt,name=is_leader_first,json=isLeaderFirst,proto3" json:"is_leader_first,omitempty"` // leader_store_id is a voter already, and takes over at once, so that it sends the snapshots
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1092,13 @@ func (x *Operation) GetMergeTarget() *Region {
 		return x.MergeTarget
 	}
 	return nil
+}
+
+func (x *Operation) GetIsLeaderFirst() bool {
+	if x != nil {
+		return x.IsLeaderFirst
+	}
+	return false
 }
 
 // StoreReport goes to the leader of the system region about twice a second, and sooner after a
@@ -1984,7 +1992,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x06COMMIT\x10\x01\x12\t\n" +
 	"\x05ABORT\x10\x02\x12\b\n" +
-	"\x04THAW\x10\x03\"\x8f\x02\n" +
+	"\x04THAW\x10\x03\"\xb7\x02\n" +
 	"\tOperation\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1e\n" +
 	"\n" +
@@ -1994,7 +2002,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
 	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
 	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\x122\n" +
-	"\fmerge_target\x18\a \x01(\v2\x0f.readset.RegionR\vmergeTarget\"\xd6\x05\n" +
+	"\fmerge_target\x18\a \x01(\v2\x0f.readset.RegionR\vmergeTarget\x12&\n" +
+	"\x0fis_leader_first\x18\b \x01(\bR\risLeaderFirst\"\xd6\x05\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +

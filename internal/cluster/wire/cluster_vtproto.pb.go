@@ -333,6 +333,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsManual = m.IsManual
 	r.IsLeaderOnly = m.IsLeaderOnly
 	r.MergeTarget = m.MergeTarget.CloneVT()
+	r.IsLeaderFirst = m.IsLeaderFirst
 	if rhs := m.VoterStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1400,6 +1401,16 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLeaderFirst {
+		i--
+		if m.IsLeaderFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MergeTarget != nil {
 		size, err := m.MergeTarget.MarshalToSizedBufferVT(dAtA[:i])
@@ -2595,6 +2606,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.MergeTarget != nil {
 		l = m.MergeTarget.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaderFirst {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4693,6 +4707,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

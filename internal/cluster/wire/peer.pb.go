@@ -53,6 +53,8 @@ type PeerBatch struct {
 	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`            // the sender is a copy that has failed the verification, and is about to stop
 	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"`          // for a copy: the stores that the sender hears at unregistered addresses
 	FrozenAttempts    []*MergeAttempt `protobuf:"bytes,30,rep,name=frozen_attempts,json=frozenAttempts,proto3" json:"frozen_attempts,omitempty"` // for the source's leader: the sender's replica is durably frozen, beside the target's
+	Fragments         []*Fragment     `protobuf:"bytes,31,rep,name=fragments,proto3" json:"fragments,omitempty"`                                 // the appends that they complete precede raft_messages
+	FragmentAck       uint64          `protobuf:"varint,32,opt,name=fragment_ack,json=fragmentAck,proto3" json:"fragment_ack,omitempty"`         // the highest Fragment.sequence received, or 0
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -248,6 +250,89 @@ func (x *PeerBatch) GetFrozenAttempts() []*MergeAttempt {
 	return nil
 }
 
+func (x *PeerBatch) GetFragments() []*Fragment {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetFragmentAck() uint64 {
+	if x != nil {
+		return x.FragmentAck
+	}
+	return 0
+}
+
+// Fragment is a part of an encoded RaftMessage. The acknowledgements only limit the sender's rate: no fragment is sent again.
+type Fragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // from 1, in each boot of the sender
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsFirst       bool                   `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	IsLast        bool                   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fragment) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Fragment) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *Fragment) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // StoreAddress is where a store was last heard.
 type StoreAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +344,7 @@ type StoreAddress struct {
 
 func (x *StoreAddress) Reset() {
 	*x = StoreAddress{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +356,7 @@ func (x *StoreAddress) String() string {
 func (*StoreAddress) ProtoMessage() {}
 
 func (x *StoreAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +369,7 @@ func (x *StoreAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAddress.ProtoReflect.Descriptor instead.
 func (*StoreAddress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreAddress) GetStoreId() uint64 {
@@ -313,7 +398,7 @@ type AdoptStore struct {
 
 func (x *AdoptStore) Reset() {
 	*x = AdoptStore{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +410,7 @@ func (x *AdoptStore) String() string {
 func (*AdoptStore) ProtoMessage() {}
 
 func (x *AdoptStore) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +423,7 @@ func (x *AdoptStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptStore.ProtoReflect.Descriptor instead.
 func (*AdoptStore) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdoptStore) GetStores() []*StoreAddress {
@@ -370,7 +455,7 @@ type AdoptionState struct {
 
 func (x *AdoptionState) Reset() {
 	*x = AdoptionState{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +467,7 @@ func (x *AdoptionState) String() string {
 func (*AdoptionState) ProtoMessage() {}
 
 func (x *AdoptionState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +480,7 @@ func (x *AdoptionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptionState.ProtoReflect.Descriptor instead.
 func (*AdoptionState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdoptionState) GetClusterId() uint64 {
@@ -459,7 +544,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +556,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +569,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Boot) GetNumber() uint64 {
@@ -529,7 +614,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +626,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +639,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftMessage) GetRegionId() uint64 {
@@ -652,7 +737,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +749,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +762,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -722,7 +807,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +819,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +832,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -838,7 +923,7 @@ type SnapshotResumption struct {
 
 func (x *SnapshotResumption) Reset() {
 	*x = SnapshotResumption{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +935,7 @@ func (x *SnapshotResumption) String() string {
 func (*SnapshotResumption) ProtoMessage() {}
 
 func (x *SnapshotResumption) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +948,7 @@ func (x *SnapshotResumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResumption.ProtoReflect.Descriptor instead.
 func (*SnapshotResumption) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotResumption) GetIndex() uint64 {
@@ -893,7 +978,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +990,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1003,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -962,7 +1047,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xde\a\n" +
+	"data.proto\"\xb2\b\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -993,7 +1078,14 @@ const file_peer_proto_rawDesc = "" +
 	"\vis_outdated\x18\x15 \x01(\bR\n" +
 	"isOutdated\x128\n" +
 	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\x12>\n" +
-	"\x0ffrozen_attempts\x18\x1e \x03(\v2\x15.readset.MergeAttemptR\x0efrozenAttempts\"C\n" +
+	"\x0ffrozen_attempts\x18\x1e \x03(\v2\x15.readset.MergeAttemptR\x0efrozenAttempts\x12/\n" +
+	"\tfragments\x18\x1f \x03(\v2\x11.readset.FragmentR\tfragments\x12!\n" +
+	"\ffragment_ack\x18  \x01(\x04R\vfragmentAck\"n\n" +
+	"\bFragment\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"C\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"e\n" +
@@ -1079,41 +1171,43 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_peer_proto_goTypes = []any{
 	(*PeerBatch)(nil),          // 0: readset.PeerBatch
-	(*StoreAddress)(nil),       // 1: readset.StoreAddress
-	(*AdoptStore)(nil),         // 2: readset.AdoptStore
-	(*AdoptionState)(nil),      // 3: readset.AdoptionState
-	(*Boot)(nil),               // 4: readset.Boot
-	(*RaftMessage)(nil),        // 5: readset.RaftMessage
-	(*LogEntry)(nil),           // 6: readset.LogEntry
-	(*SnapshotChunk)(nil),      // 7: readset.SnapshotChunk
-	(*SnapshotResumption)(nil), // 8: readset.SnapshotResumption
-	(*SnapshotAck)(nil),        // 9: readset.SnapshotAck
-	(*MergeAttempt)(nil),       // 10: readset.MergeAttempt
-	(*Region)(nil),             // 11: readset.Region
+	(*Fragment)(nil),           // 1: readset.Fragment
+	(*StoreAddress)(nil),       // 2: readset.StoreAddress
+	(*AdoptStore)(nil),         // 3: readset.AdoptStore
+	(*AdoptionState)(nil),      // 4: readset.AdoptionState
+	(*Boot)(nil),               // 5: readset.Boot
+	(*RaftMessage)(nil),        // 6: readset.RaftMessage
+	(*LogEntry)(nil),           // 7: readset.LogEntry
+	(*SnapshotChunk)(nil),      // 8: readset.SnapshotChunk
+	(*SnapshotResumption)(nil), // 9: readset.SnapshotResumption
+	(*SnapshotAck)(nil),        // 10: readset.SnapshotAck
+	(*MergeAttempt)(nil),       // 11: readset.MergeAttempt
+	(*Region)(nil),             // 12: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
-	4,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
-	4,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
-	5,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
-	7,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
-	9,  // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
-	1,  // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
-	10, // 6: readset.PeerBatch.frozen_attempts:type_name -> readset.MergeAttempt
-	1,  // 7: readset.AdoptStore.stores:type_name -> readset.StoreAddress
-	1,  // 8: readset.AdoptionState.store:type_name -> readset.StoreAddress
-	6,  // 9: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	5,  // 10: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	11, // 11: readset.SnapshotChunk.region:type_name -> readset.Region
-	8,  // 12: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
-	8,  // 13: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
+	5,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
+	6,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
+	8,  // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
+	10, // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
+	2,  // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
+	11, // 6: readset.PeerBatch.frozen_attempts:type_name -> readset.MergeAttempt
+	1,  // 7: readset.PeerBatch.fragments:type_name -> readset.Fragment
+	2,  // 8: readset.AdoptStore.stores:type_name -> readset.StoreAddress
+	2,  // 9: readset.AdoptionState.store:type_name -> readset.StoreAddress
+	7,  // 10: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	6,  // 11: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	12, // 12: readset.SnapshotChunk.region:type_name -> readset.Region
+	9,  // 13: readset.SnapshotChunk.resumption:type_name -> readset.SnapshotResumption
+	9,  // 14: readset.SnapshotAck.resumption:type_name -> readset.SnapshotResumption
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1128,7 +1222,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

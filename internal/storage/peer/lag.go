@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,10 +23,6 @@ const (
 	// A batch whose round trip is maxRoundTrip, and lagFactor times the local lag, is no sign of life. Its sender could not
 	// hand over a leadership through that backlog.
 	maxRoundTrip = 500 * time.Millisecond
-	// An entry of largeEntryBytes delays the batches behind it on a healthy link too, and a new leader would only send it again.
-	// The round trips that follow one are therefore ignored, until they have been long for largeEntryTimeout.
-	largeEntryBytes   = 512 << 10
-	largeEntryTimeout = 3 * time.Second
 )
 
 // roundTrips measures the link to one peer.
@@ -34,8 +31,7 @@ type roundTrips struct {
 	echoOffset  time.Duration
 	longest     time.Duration // in this interval
 	reportedLag time.Duration
-	// Each is largeEntryTimeout after the last large entry in either direction, and after the last short round trip.
-	largeEntryExpiry, shortRoundTripExpiry time.Duration
+	shortest    time.Duration // during the current boots, or 0
 }
 
 type lagDetector struct {
@@ -47,30 +43,15 @@ type lagDetector struct {
 // observe takes a batch that the peer's current boot has sent to this one, and reports whether it is too late to be a sign of life.
 func (r *roundTrips) observe(batch *wire.PeerBatch, now, localLag time.Duration) (isOutdated bool) {
 	r.echoOffset, r.reportedLag = time.Duration(batch.SendMicros)*time.Microsecond-now, time.Duration(batch.LagMicros)*time.Microsecond
-	if r.observeEntries(batch, now); batch.EchoMicros == 0 {
+	if batch.EchoMicros == 0 {
 		return false
 	}
 	roundTrip := now - time.Duration(batch.EchoMicros)*time.Microsecond
-	if roundTrip < max(minLag, lagFactor*min(localLag, r.reportedLag)) {
-		r.shortRoundTripExpiry = now + largeEntryTimeout
-	} else if now < min(r.largeEntryExpiry, r.shortRoundTripExpiry) {
-		return false
-	}
-	r.longest = max(r.longest, roundTrip)
+	r.longest, r.shortest = max(r.longest, roundTrip), min(cmp.Or(r.shortest, roundTrip), max(roundTrip, time.Microsecond))
 	return localLag > 0 && roundTrip >= max(maxRoundTrip, lagFactor*localLag)
 }
 
-// observeEntries takes a batch to or from the peer.
-func (r *roundTrips) observeEntries(batch *wire.PeerBatch, now time.Duration) {
-	for _, message := range batch.RaftMessages {
-		if slices.ContainsFunc(message.GetEntries(), func(entry *wire.LogEntry) bool { return len(entry.GetData()) >= largeEntryBytes }) {
-			r.largeEntryExpiry = now + largeEntryTimeout
-		}
-	}
-}
-
 func (t *Table) writeTimes(p *Peer, batch *wire.PeerBatch, now time.Duration) {
-	p.roundTrips.observeEntries(batch, now)
 	if batch.SendMicros, batch.LagMicros = uint64(now.Microseconds()), uint64(t.detector.lag.Microseconds()); p.roundTrips.echoOffset != 0 {
 		batch.EchoMicros = uint64((now + p.roundTrips.echoOffset).Microseconds())
 	}

@@ -43,13 +43,16 @@ type Peer struct {
 	// isCopy means that its current boot has sent wire.PeerBatch.IsCopy, and needsAddresses that its last batch has.
 	isCopy, needsAddresses bool
 
-	silentTicks     int // since any batch
-	sendTick        int
-	usedUntilTick   int // by the replicas of this store
-	neededUntilTick int // by those of the peer
-	roundTrips      roundTrips
-	outbox          []*wire.PeerBatch
-	outboxByteCount int // of the last batch
+	silentTicks          int // since any batch
+	sendTick             int
+	usedUntilTick        int // by the replicas of this store
+	neededUntilTick      int // by those of the peer
+	roundTrips           roundTrips
+	outbox               []*wire.PeerBatch
+	outboxByteCount      int // of the last batch
+	outgoing             outgoingStream
+	incoming             incomingStream
+	lastFragmentSequence uint64
 	// isBacklogged means that its last batch was too late to be a sign of life.
 	isBacklogged      bool
 	followedRegionIDs []uint64 // for the next batch
@@ -110,7 +113,7 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 			outdated.Reset()
 		}
 		p.unheardTicks.Store(downTicks)
-		p.roundTrips, p.isCopy = roundTrips{}, false
+		p.roundTrips, p.isCopy, p.outgoing, p.incoming = roundTrips{}, false, outgoingStream{}, incomingStream{}
 		p.isOutdated.Store(false)
 	}
 	p.isCopy, p.needsAddresses = p.isCopy || batch.IsCopy, batch.IsCopy

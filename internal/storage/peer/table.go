@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -39,6 +40,8 @@ type Config struct {
 	OnChange func(Change)
 	// IsReceiving reports whether one large message from address is arriving. It may be nil.
 	IsReceiving func(address string) bool
+	// FragmentBytes is 0 for DefaultFragmentBytes.
+	FragmentBytes int
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
 	IsCopy bool
 	// CopyState is the result of Table.GetCopyState in the last run on that copy.
@@ -73,6 +76,7 @@ type Table struct {
 // NewTable returns a Table that contacts every store of info. An old disk does not know which stores it has shared
 // regions with since, so it asks them all.
 func NewTable(config Config, info *wire.ClusterInfo) *Table {
+	config.FragmentBytes = cmp.Or(config.FragmentBytes, DefaultFragmentBytes)
 	t := &Table{config: config, info: info, byStoreID: map[uint64]*Peer{}}
 	for _, store := range info.GetStores() {
 		if store.Id != config.Identity.GetStoreID() && store.State != wire.StoreRecord_REPLACED {
@@ -203,6 +207,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		if p.isBacklogged = p.roundTrips.observe(batch, now, t.detector.lag); batch.IsHearing && !p.isBacklogged {
 			p.unheardTicks.Store(0)
 		}
+		t.receiveFragments(p, batch, now)
 	}
 	// Two unverified copies would answer each other without end, so Tick sends their headers.
 	if h.needsAnswer && (!batch.IsCopy || !t.IsUnverifiedCopy()) {
@@ -244,6 +249,7 @@ func (t *Table) Tick() {
 			p.usedUntilTick = t.tickCount + retentionTicks
 		}
 		t.countSilentTick(p)
+		t.tickStream(p)
 		if t.tickCount < max(p.usedUntilTick, p.neededUntilTick) && (t.tickCount-p.sendTick >= heartbeatTicks || !isDiskVerified) {
 			t.getOutbox(p, 0)
 		}
@@ -251,7 +257,7 @@ func (t *Table) Tick() {
 }
 
 func (t *Table) countSilentTick(p *Peer) {
-	// Heartbeats wait behind a large entry. Its sender would lose the entry with its term, and so would each successor.
+	// Heartbeats wait behind a large message, such as a relayed prepare.
 	if p.silentTicks >= heartbeatTicks && p.IsLive() && !p.isBacklogged && t.config.IsReceiving != nil && t.config.IsReceiving(p.GetAddress()) {
 		return
 	}
@@ -289,8 +295,18 @@ func (t *Table) QueueRaftMessage(p *Peer, message *wire.RaftMessage) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	batch := t.getOutbox(p, byteCount)
-	batch.RaftMessages = append(batch.RaftMessages, message)
+	if !t.needsStream(p, message, byteCount) {
+		batch := t.getOutbox(p, byteCount)
+		batch.RaftMessages = append(batch.RaftMessages, message)
+		return
+	}
+	t.mutex.Unlock() // only the caller queues appends of this region, so they stay in order
+	encoded, err := message.MarshalVT()
+	t.mutex.Lock()
+	if err == nil {
+		p.outgoing.addAppend(message, encoded)
+		t.sendFragments(p)
+	}
 }
 
 // QueueSnapshotChunk adds a chunk to the next Flush.

@@ -113,7 +113,7 @@ func (c *cluster) balanceLeaders() {
 		var target *store
 		if !r.leader.isUsable {
 			target = findLeastLeaderLoad(r.copyset, func(s *store) bool { return s.isUsable })
-		} else if r.isBalanceable() && !r.awaitsLongRepair() && r.leader.transferCount < maxTransferCount {
+		} else if r.isBalanceable() && r.leader.transferCount < maxTransferCount {
 			maxLoad := r.leader.leaderLoad - r.weight - margin
 			target = findLeastLeaderLoad(r.copyset, func(s *store) bool {
 				joinsHotLeaders := r.history.isHot && s.hotRates.led+r.getHotRate() > r.leader.hotRates.led

@@ -65,21 +65,43 @@ func TestRepairSkipsAStoreOnWhichTheRegionDoesNotFit(t *testing.T) {
 	require.LessOrEqual(t, m.sumBytes()[small.Record.Id], byteCount)
 }
 
-func TestRemainingStoresSendSimilarBytesForARepair(t *testing.T) {
-	m := newSettledModel(t, oneZone, 3, 6)
-	first, second := m.view.Stores[0].Record.Id, m.view.Stores[1].Record.Id
-	for index, gibibyteCount := range []uint64{1, 2, 3, 4, 10} {
+// timeRepair replaces the last of three stores, of which each sends 1 GiB in 30 s. The first leads every region, and the second is
+// down for the first downTime.
+func timeRepair(t *testing.T, gibibyteCounts []uint64, downTime time.Duration) time.Duration {
+	const bytesPerStep = (1 << 30) / 100
+	m := newSettledModel(t, oneZone, 3, 1+len(gibibyteCounts))
+	remainingBytes, startTime := map[*wire.RegionReport]int{}, m.view.Now
+	for index, gibibyteCount := range gibibyteCounts {
 		report := m.view.Regions[1+index]
-		report.ByteCount, report.LeaderStoreId = gibibyteCount<<30, first
+		report.ByteCount, report.LeaderStoreId, remainingBytes[report] = gibibyteCount<<30, m.view.Stores[0].Record.Id, int(gibibyteCount<<30)
 	}
 	m.view.Stores[2].Silence = DefaultRepairDelay
-	spareID, sentBytes := m.addStore(""), map[uint64]uint64{}
-	for range 50 {
-		for _, operation := range m.step() {
-			if report := m.view.Regions[operation.RegionId-1]; report.Region.FindReplica(spareID).GetIsLearner() {
-				sentBytes[report.LeaderStoreId] += report.ByteCount
+	spareID := m.addStore("")
+	m.isCopying = func(report *wire.RegionReport) bool {
+		return report.Region.FindReplica(spareID).GetIsLearner() && remainingBytes[report] > 0
+	}
+	for slices.ContainsFunc(m.view.Regions, func(report *wire.RegionReport) bool { return !report.Region.HasVoter(spareID) }) {
+		m.view.Stores[1].IsShedding = m.view.Now < startTime+downTime
+		m.step()
+		copies := map[uint64][]*wire.RegionReport{}
+		for _, report := range m.view.Regions {
+			if m.isCopying(report) {
+				copies[report.LeaderStoreId] = append(copies[report.LeaderStoreId], report)
 			}
 		}
+		for _, reports := range copies {
+			for _, report := range reports {
+				remainingBytes[report] -= bytesPerStep / len(reports)
+			}
+		}
+		require.Less(t, m.view.Now-startTime, time.Hour)
 	}
-	require.Equal(t, []uint64{10 << 30, 10 << 30}, []uint64{sentBytes[first], sentBytes[second]})
+	return m.view.Now - startTime
+}
+
+func TestBothRemainingStoresSendThroughoutARepair(t *testing.T) {
+	for _, gibibyteCounts := range [][]uint64{{1, 2, 3, 4, 10}, {5, 5, 5, 5}, {10, 10}} {
+		require.InEpsilon(t, 300*time.Second, timeRepair(t, gibibyteCounts, 0), 0.03, "%v", gibibyteCounts)
+		require.InEpsilon(t, 310*time.Second, timeRepair(t, gibibyteCounts, 5*time.Second), 0.03, "%v after a restart", gibibyteCounts)
+	}
 }

@@ -26,6 +26,8 @@ type model struct {
 	writeRateNoise float32
 	writeRates     map[uint64]float32
 	copyCount      int
+	// isCopying, if set, keeps the operation of a region from finishing.
+	isCopying func(*wire.RegionReport) bool
 }
 
 // newModel returns regions that all have their only replica on the first store.
@@ -61,6 +63,10 @@ func (m *model) step() []*wire.Operation {
 	}
 	for id, operation := range m.running {
 		report := reports[id]
+		if m.isCopying != nil && m.isCopying(report) {
+			continue
+		}
+		delete(m.running, id)
 		report.IsChanging, report.Region.Replicas = false, nil
 		report.Region.Generation++
 		for _, storeID := range operation.VoterStoreIds {
@@ -69,11 +75,15 @@ func (m *model) step() []*wire.Operation {
 		require.Contains(m.t, operation.VoterStoreIds, operation.LeaderStoreId)
 		report.LeaderStoreId = operation.LeaderStoreId
 	}
-	clear(m.running)
 	for _, operation := range operations {
 		report := reports[operation.RegionId]
 		require.Equal(m.t, report.Region.Generation, operation.Generation)
-		require.NotContains(m.t, m.running, operation.RegionId)
+		if operation.IsLeaderFirst {
+			require.True(m.t, report.Region.HasVoter(operation.LeaderStoreId))
+			report.LeaderStoreId = operation.LeaderStoreId
+		} else {
+			require.NotContains(m.t, m.running, operation.RegionId)
+		}
 		if m.random.Float64() < m.lossProbability {
 			continue
 		}

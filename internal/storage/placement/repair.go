@@ -31,58 +31,75 @@ func (c *cluster) resumeCopies(minBytes uint64) {
 	}
 }
 
-// spreadSenders moves the leaderships of large regions that await repair, the largest first, so that the stores have similar
-// numbers of bytes to send. Only a leader sends, at a limited rate, so the busiest store decides how long the repair takes.
+// spreadSenders transfers the leadership of a large region that is being copied, from a store that sends several to a voter that sends
+// none. Only a leader sends, at a limited rate, and its successor continues the snapshot.
 func (c *cluster) spreadSenders() {
-	var waiting []*region
-	backlogBytes := map[*store]uint64{}
+	var copied []*region
+	sendCounts := map[*store]int{}
 	for index := range c.regions {
 		r := &c.regions[index]
-		if r.awaitsLongRepair() {
-			waiting = append(waiting, r)
+		if !r.isLarge() || !r.report.IsChanging || !slices.ContainsFunc(r.report.Region.Replicas, (*wire.Replica).GetIsLearner) {
+			continue
 		}
-		if r.awaitsLongRepair() || slices.ContainsFunc(r.report.Region.Replicas, (*wire.Replica).GetIsLearner) {
-			backlogBytes[c.storesByID[r.report.LeaderStoreId]] += r.report.ByteCount
-		} else if r.isLarge() && r.history.pending != nil && (r.copyset.needsRepair || !r.report.Region.HasMembership(r.history.pending.VoterStoreIds)) {
-			backlogBytes[r.leader] += r.report.ByteCount // its transfer or its copy is about to start
+		if pending := r.history.pending; pending.GetIsLeaderFirst() && pending.LeaderStoreId != r.report.LeaderStoreId {
+			sendCounts[r.leader]++
+			continue
+		}
+		sendCounts[c.getStore(r.report.LeaderStoreId)]++
+		if r.history.pending != nil { // otherwise its target is unknown
+			copied = append(copied, r)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *region) int { return cmp.Compare(b.report.ByteCount, a.report.ByteCount) })
-	for _, r := range waiting {
-		sender := slices.MinFunc(r.copyset.stores, func(a, b *store) int {
-			return cmp.Or(compareBools(b.isStable, a.isStable), cmp.Compare(backlogBytes[a], backlogBytes[b]))
+	for _, r := range copied {
+		sender := c.getStore(r.report.LeaderStoreId)
+		successor := findLeastLeaderLoad(r.copyset, func(s *store) bool {
+			return sendCounts[s] == 0 && s.isStable && r.hasVoter(s) && !slices.Contains(r.report.LaggingStoreIds, s.id)
 		})
-		if sender.isStable && backlogBytes[sender]+r.report.ByteCount+largeRegionBytes < backlogBytes[r.leader] {
-			backlogBytes[sender] += r.report.ByteCount
-			backlogBytes[r.leader] -= r.report.ByteCount
-			c.issueOperation(r, r.copyset, sender)
+		if sendCounts[sender] < 2 || successor == nil {
+			continue
 		}
+		sendCounts[sender]--
+		sendCounts[successor]++
+		operation := r.history.pending.CloneVT()
+		operation.Generation, operation.LeaderStoreId, operation.IsLeaderFirst = r.report.Region.Generation, successor.id, true
+		c.operations, r.history.pending = append(c.operations, operation), operation
 	}
 }
-
-func (r *region) awaitsLongRepair() bool { return r.isIdle && r.isLarge() && r.copyset.needsRepair }
 
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,
 // removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pinned voters.
 func (c *cluster) repairRegions() {
+	var large []*region
 	for index := range c.regions {
-		r := &c.regions[index]
-		if !r.isIdle {
-			continue
+		if r := &c.regions[index]; r.isLarge() {
+			large = append(large, r)
+		} else {
+			c.repairRegion(r)
 		}
-		target := r.copyset
-		if target.needsRepair {
-			if r.leader.sendCost >= maxCopyCost {
-				continue
-			}
-			target = c.chooseRepairTarget(r)
-		} else if !target.isWellFormed && !r.report.HasPinnedVoters() && r.leader.sendCost < maxCopyCost {
-			target = c.chooseSpreadTarget(r)
+	}
+	// With the largest first, the senders finish at about the same time.
+	slices.SortStableFunc(large, func(a, b *region) int { return cmp.Compare(b.report.ByteCount, a.report.ByteCount) })
+	for _, r := range large {
+		c.repairRegion(r)
+	}
+}
+
+func (c *cluster) repairRegion(r *region) {
+	if !r.isIdle {
+		return
+	}
+	target := r.copyset
+	if target.needsRepair {
+		if r.leader.sendCost >= maxCopyCost {
+			return
 		}
-		hasLearner := slices.ContainsFunc(r.report.Region.Replicas, func(replica *wire.Replica) bool { return replica.IsLearner })
-		if (target != r.copyset || hasLearner) && r.canCopy(target) {
-			c.moveReplicas(r, target)
-		}
+		target = c.chooseRepairTarget(r)
+	} else if !target.isWellFormed && !r.report.HasPinnedVoters() && r.leader.sendCost < maxCopyCost {
+		target = c.chooseSpreadTarget(r)
+	}
+	hasLearner := slices.ContainsFunc(r.report.Region.Replicas, (*wire.Replica).GetIsLearner)
+	if (target != r.copyset || hasLearner) && r.canCopy(target) {
+		c.moveReplicas(r, target)
 	}
 }
 

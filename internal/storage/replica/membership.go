@@ -78,18 +78,20 @@ func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Oper
 	}
 	r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
 	isTarget := func(m *member) bool { return slices.Contains(op.VoterStoreIds, m.StoreId) }
-	if isProposing || r.raft.BasicStatus().LeadTransferee != raft.None || r.changeMembers(isTarget) {
+	nextLeader := r.findMemberFunc(func(m member) bool { return m.StoreId == op.LeaderStoreId && m.peer != nil && m.isLive() })
+	isNextLeader := func(m *member) bool { return m == nextLeader }
+	transfersFirst := op.IsLeaderFirst && r.findSuccessor(isNextLeader) != nil
+	if isProposing || r.raft.BasicStatus().LeadTransferee != raft.None || !transfersFirst && r.changeMembers(isTarget) {
 		return nil, nil
 	}
 	isStaying := slices.Contains(op.VoterStoreIds, storeID)
-	nextLeader := r.findMemberFunc(func(m member) bool { return m.StoreId == op.LeaderStoreId && m.peer != nil && m.isLive() })
 	if isStaying && nextLeader == nil {
 		if len(r.members) == len(op.VoterStoreIds) {
 			r.operation = nil
 		}
 		return nil, nil
 	}
-	target := r.transferLeadership(func(m *member) bool { return m == nextLeader })
+	target := r.transferLeadership(isNextLeader)
 	if target == nil && !isStaying {
 		hasTargetVoter := r.countVoters(isTarget) > 0
 		target = r.transferLeadership(func(m *member) bool { return isTarget(m) || !hasTargetVoter })

@@ -45,7 +45,10 @@ func listScenarios() []scenario {
 	}
 	useRelays := func(w *world) { w.config.tuning.OracleRelayCount = choose(w, 1, 2, 2) }
 	useTime := func(w *world) { w.config.mutations, w.config.tuning = application.TimedMutations, w.drawSmallTuning() }
+	useFragments := func(w *world) { w.config.tuning.FragmentBytes = choose(w, 32, 256) }
 	return slices.Concat(scenarios, scriptedScenarios, []scenario{
+		{name: "fragments-under-minority", configure: useFragments, run: (*world).runMinorityFaults},
+		{name: "fragments-under-overlapping", configure: useFragments, run: (*world).runOverlappingFaults},
 		{name: "relays-under-minority", configure: useRelays, run: (*world).runMinorityFaults},
 		{name: "relays-under-overlapping", configure: useRelays, run: (*world).runOverlappingFaults},
 		{name: "relays-under-changes", configure: useRelays, run: (*world).runFaultsDuringChanges},

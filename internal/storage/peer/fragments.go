@@ -1,0 +1,190 @@
+package peer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/readset/readset/internal/base/fifo"
+	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+// A link delivers in order, so heartbeats and the messages of other regions would wait behind large appends. Those travel as
+// fragments instead, and only as many bytes are unacknowledged as the link carries in maxQueueDelay.
+const (
+	// DefaultFragmentBytes is the size of a fragment, and the size from which an append is fragmented.
+	DefaultFragmentBytes = 64 << 10
+	// maxQueueDelay is below minLag, so a busy link does not make its store count as lagging.
+	maxQueueDelay  = 40 * time.Millisecond
+	minWindowCount = 2 // of fragments
+	maxWindowBytes = 16 << 20
+	// The window falls only by a decay, since one late acknowledgement more often comes from a busy process than from a slower link.
+	windowHalfLife = time.Second
+	// fragmentTimeout is the time without an acknowledgement after which the fragments in flight count as lost.
+	fragmentTimeout = downTicks * TickInterval
+	// maxStreamBytes bounds the appends that wait for one peer, and the size of one. Raft repeats those that are dropped.
+	maxStreamBytes = 128 << 20
+)
+
+// outgoingStream holds the appends to one boot of a peer that have yet to leave entirely.
+type outgoingStream struct {
+	appends fifo.Queue[*queuedAppend]
+	// byRegionID has the same appends. Later appends of those regions must follow them, however small they are.
+	byRegionID      map[uint64][]*queuedAppend
+	queuedByteCount int
+
+	inFlight          fifo.Queue[sentFragment]
+	inFlightByteCount int
+	progressTime      time.Duration
+	// windowBytes is the result of getWindow at windowTime.
+	windowBytes float64
+	windowTime  time.Duration
+}
+
+type queuedAppend struct {
+	*wire.RaftMessage
+	encoded   []byte
+	sentCount int // of its bytes
+}
+
+type sentFragment struct {
+	sequence  uint64
+	byteCount int
+	// windowByteCount is what was in flight with it, and so had arrived by its acknowledgement.
+	windowByteCount int
+	sendTime        time.Duration
+}
+
+// incomingStream assembles the append whose fragments are arriving.
+type incomingStream struct {
+	lastSequence uint64
+	encoded      []byte // nil after a gap
+}
+
+func (t *Table) needsStream(p *Peer, message *wire.RaftMessage, byteCount int) bool {
+	return raftpb.MessageType(message.Type) == raftpb.MsgApp && (byteCount >= t.config.FragmentBytes || len(p.outgoing.byRegionID[message.RegionId]) > 0) &&
+		t.info.GetClusterVersion() >= clusterversion.Fragments
+}
+
+// addAppend drops a repetition of an append that is still waiting. Raft repeats a probe after each answer to a heartbeat.
+func (s *outgoingStream) addAppend(message *wire.RaftMessage, encoded []byte) {
+	isRepeated := func(other *queuedAppend) bool {
+		return other.To == message.To && other.Term == message.Term && other.Index == message.Index && len(other.Entries) >= len(message.Entries) && len(message.Entries) > 0
+	}
+	if s.queuedByteCount+len(encoded) > maxStreamBytes || slices.ContainsFunc(s.byRegionID[message.RegionId], isRepeated) {
+		return
+	}
+	if s.byRegionID == nil {
+		s.byRegionID = map[uint64][]*queuedAppend{}
+	}
+	queued := &queuedAppend{RaftMessage: message, encoded: encoded}
+	s.appends.Push(queued)
+	s.byRegionID[message.RegionId] = append(s.byRegionID[message.RegionId], queued)
+	s.queuedByteCount += len(encoded)
+}
+
+func (s *outgoingStream) takeFragment(maxBytes int) *wire.Fragment {
+	first := s.appends.GetFirst()
+	fragment := &wire.Fragment{Data: first.encoded[first.sentCount:min(first.sentCount+maxBytes, len(first.encoded))], IsFirst: first.sentCount == 0}
+	first.sentCount += len(fragment.Data)
+	fragment.IsLast = first.sentCount == len(first.encoded)
+	if fragment.IsLast {
+		s.appends.Pop()
+		s.queuedByteCount -= len(first.encoded)
+		s.byRegionID[first.RegionId] = slices.Delete(s.byRegionID[first.RegionId], 0, 1)
+		if len(s.byRegionID[first.RegionId]) == 0 {
+			delete(s.byRegionID, first.RegionId)
+		}
+	}
+	return fragment
+}
+
+func (s *outgoingStream) getWindow(now time.Duration) float64 {
+	return s.windowBytes * math.Exp2(-float64(now-s.windowTime)/float64(windowHalfLife))
+}
+
+// sendFragments fills the window.
+func (t *Table) sendFragments(p *Peer) {
+	s, now := &p.outgoing, t.config.Host.Now()
+	if s.inFlightByteCount == 0 || now-s.progressTime > fragmentTimeout {
+		s.inFlight, s.inFlightByteCount, s.progressTime = fifo.Queue[sentFragment]{}, 0, now
+	}
+	windowBytes := max(minWindowCount*t.config.FragmentBytes, int(s.getWindow(now)))
+	for s.appends.GetLength() > 0 && s.inFlightByteCount+t.config.FragmentBytes <= windowBytes {
+		if count := len(p.outbox); count > 0 && len(p.outbox[count-1].RaftMessages) > 0 {
+			p.outboxByteCount = maxBatchBytes // the recipient handles the fragments of a batch first
+		}
+		fragment := s.takeFragment(t.config.FragmentBytes)
+		p.lastFragmentSequence++
+		fragment.Sequence = p.lastFragmentSequence
+		s.inFlightByteCount += len(fragment.Data)
+		s.inFlight.Push(sentFragment{fragment.Sequence, len(fragment.Data), s.inFlightByteCount, now})
+		batch := t.getOutbox(p, len(fragment.Data))
+		batch.Fragments = append(batch.Fragments, fragment)
+	}
+}
+
+// receiveFragmentAck sizes the window by the rate at which the link has delivered, for baseRoundTrip and maxQueueDelay.
+func (s *outgoingStream) receiveFragmentAck(sequence uint64, now, baseRoundTrip time.Duration) {
+	for s.inFlight.GetLength() > 0 && s.inFlight.GetFirst().sequence <= sequence {
+		sent := s.inFlight.Pop()
+		sampleBytes := float64(sent.windowByteCount) * float64(baseRoundTrip+maxQueueDelay) / float64(max(now-sent.sendTime, time.Microsecond))
+		s.windowBytes, s.windowTime = min(maxWindowBytes, max(s.getWindow(now), sampleBytes)), now
+		s.inFlightByteCount, s.progressTime = s.inFlightByteCount-sent.byteCount, now
+	}
+}
+
+// addFragment returns the append that fragment completes, or nil. An append that lacks a fragment is lost.
+func (s *incomingStream) addFragment(fragment *wire.Fragment) *wire.RaftMessage {
+	switch {
+	case fragment.Sequence <= s.lastSequence:
+		return nil
+	case fragment.IsFirst:
+		s.encoded = slices.Clone(fragment.Data)
+	case fragment.Sequence == s.lastSequence+1 && s.encoded != nil && len(s.encoded) < maxStreamBytes:
+		s.encoded = append(s.encoded, fragment.Data...)
+	default:
+		s.encoded = nil
+	}
+	s.lastSequence = fragment.Sequence
+	if !fragment.IsLast || s.encoded == nil {
+		return nil
+	}
+	message, encoded := &wire.RaftMessage{}, s.encoded
+	s.encoded = nil
+	if message.UnmarshalVT(encoded) != nil {
+		return nil
+	}
+	return message
+}
+
+// receiveFragments adds the appends that a valid batch completes to its Raft messages, and continues the stream to its sender.
+func (t *Table) receiveFragments(p *Peer, batch *wire.PeerBatch, now time.Duration) {
+	var completed []*wire.RaftMessage
+	for _, fragment := range batch.Fragments {
+		if message := p.incoming.addFragment(fragment); message != nil {
+			completed = append(completed, message)
+		}
+	}
+	if len(batch.Fragments) > 0 {
+		batch.RaftMessages = append(completed, batch.RaftMessages...)
+		t.getOutbox(p, 0).FragmentAck = p.incoming.lastSequence
+	}
+	if batch.FragmentAck != 0 {
+		p.outgoing.receiveFragmentAck(batch.FragmentAck, now, p.roundTrips.shortest)
+		t.sendFragments(p)
+	}
+}
+
+func (t *Table) tickStream(p *Peer) {
+	switch {
+	case p.outgoing.appends.GetLength() == 0:
+	case p.IsLive():
+		t.sendFragments(p)
+	default:
+		p.outgoing = outgoingStream{}
+	}
+}
