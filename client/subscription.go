@@ -58,11 +58,12 @@ type MemberResult struct {
 
 // Subscription is a live query or group.
 type Subscription struct {
-	client   *Client
-	id       uint64
-	call     protocol.Call
-	group    []protocol.Call
-	onUpdate func(Update)
+	client      *Client
+	id          uint64
+	call        protocol.Call
+	group       []protocol.Call
+	onUpdate    func(Update)
+	minInterval time.Duration
 
 	// Client.mutex guards these fields.
 	timestamp        uint64
@@ -82,19 +83,28 @@ type waiter struct {
 	done      chan error
 }
 
+// SubscribeOption configures one subscription.
+type SubscribeOption func(*Subscription)
+
+// WithMinInterval has the server send at most one change in each interval, of up to an hour, and skip the runs in between. The
+// subscription may lag by interval more without being stale. The first result and WaitForTimestamp do not wait.
+func WithMinInterval(interval time.Duration) SubscribeOption {
+	return func(s *Subscription) { s.minInterval = interval }
+}
+
 // Subscribe calls onUpdate with the query's result, and again whenever it changes. Labels strictly
 // increase, also across reconnects. arguments is encoded with encoding/json, and may be nil.
-func (c *Client) Subscribe(functionName string, arguments any, onUpdate func(Update)) (*Subscription, error) {
+func (c *Client) Subscribe(functionName string, arguments any, onUpdate func(Update), options ...SubscribeOption) (*Subscription, error) {
 	call, err := encodeCall(functionName, arguments)
 	if err != nil {
 		return nil, err
 	}
-	return c.addSubscription(&Subscription{call: call, onUpdate: onUpdate})
+	return c.addSubscription(&Subscription{call: call, onUpdate: onUpdate}, options)
 }
 
 // SubscribeGroup subscribes to queries that always move to one label together. Update.Value
 // decodes into a []MemberResult in the order of queries.
-func (c *Client) SubscribeGroup(queries []Query, onUpdate func(Update)) (*Subscription, error) {
+func (c *Client) SubscribeGroup(queries []Query, onUpdate func(Update), options ...SubscribeOption) (*Subscription, error) {
 	if len(queries) == 0 {
 		return nil, errors.New("readset: queries is empty")
 	}
@@ -109,10 +119,16 @@ func (c *Client) SubscribeGroup(queries []Query, onUpdate func(Update)) (*Subscr
 	if err := checkCallSize(byteCount); err != nil {
 		return nil, err
 	}
-	return c.addSubscription(&Subscription{group: group, onUpdate: onUpdate})
+	return c.addSubscription(&Subscription{group: group, onUpdate: onUpdate}, options)
 }
 
-func (c *Client) addSubscription(s *Subscription) (*Subscription, error) {
+func (c *Client) addSubscription(s *Subscription, options []SubscribeOption) (*Subscription, error) {
+	for _, configure := range options {
+		configure(s)
+	}
+	if s.minInterval < 0 || s.minInterval > protocol.MaxMinInterval {
+		return nil, fmt.Errorf("readset: the interval of WithMinInterval must be from 0 to %v, got %v", protocol.MaxMinInterval, s.minInterval)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.lifetime.Err() != nil {
@@ -132,7 +148,7 @@ func (s *Subscription) sendSubscribe() {
 		return
 	}
 	s.isSent = true
-	line := protocol.Request{Type: protocol.TypeSubscribe, ID: s.id, Call: s.call, Group: s.group}
+	line := protocol.Request{Type: protocol.TypeSubscribe, ID: s.id, Call: s.call, Group: s.group, MinIntervalMillis: uint64(s.minInterval.Milliseconds())}
 	if s.timestamp != 0 {
 		line.Resume = &protocol.Resume{Timestamp: s.timestamp}
 	}

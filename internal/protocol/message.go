@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 )
@@ -63,6 +64,13 @@ type Resume struct {
 	Hash      string `json:"hash,omitempty"` // see HashValue
 }
 
+const (
+	// MinIntervalParameter names Request.MinIntervalMillis in the URL of an event stream.
+	MinIntervalParameter = "minIntervalMs"
+	// MaxMinInterval bounds Request.MinIntervalMillis.
+	MaxMinInterval = time.Hour
+)
+
 // Request is a line from a client.
 type Request struct {
 	Type string `json:"type"`
@@ -75,6 +83,8 @@ type Request struct {
 	Sequence    *uint64 `json:"sequence,omitempty"`
 	Token       string  `json:"token,omitempty"`
 	DelayMillis uint64  `json:"delayMs,omitempty"`
+	// MinIntervalMillis is the least time between two updates of a subscription, up to MaxMinInterval.
+	MinIntervalMillis uint64 `json:"minIntervalMs,omitempty"`
 	// IsRequestIDGenerated means that the server made RequestID, for an HTTP request without one.
 	IsRequestIDGenerated bool `json:"-"`
 }

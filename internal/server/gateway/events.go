@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -124,7 +125,7 @@ func parseEventsRequest(request *http.Request) (s *subscription, hasDeltas bool,
 		return nil, false, newInvalidRequest("the query string is malformed: %.100v", err)
 	}
 	for name := range parameters {
-		if name != "function" && name != "args" && name != "deltas" && name != protocol.MaxStalenessParameter {
+		if !slices.Contains([]string{"function", "args", "deltas", protocol.MaxStalenessParameter, protocol.MinIntervalParameter}, name) {
 			return nil, false, newInvalidRequest("the request has an unknown parameter %.40q", name)
 		}
 	}
@@ -142,7 +143,14 @@ func parseEventsRequest(request *http.Request) (s *subscription, hasDeltas bool,
 	if failure := normalizeCall(&call); failure != nil {
 		return nil, false, failure
 	}
-	s, failure = newSubscription(&protocol.Request{Call: call, Resume: parseResumeToken(request.Header.Get("Last-Event-ID"), call)})
+	subscribe := protocol.Request{Call: call, Resume: parseResumeToken(request.Header.Get("Last-Event-ID"), call)}
+	if parameters.Has(protocol.MinIntervalParameter) {
+		subscribe.MinIntervalMillis, err = strconv.ParseUint(parameters.Get(protocol.MinIntervalParameter), 10, 64)
+		if err != nil {
+			return nil, false, newMinIntervalError(parameters.Get(protocol.MinIntervalParameter))
+		}
+	}
+	s, failure = newSubscription(&subscribe)
 	return s, hasDeltas, failure
 }
 

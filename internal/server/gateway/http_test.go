@@ -62,6 +62,8 @@ func TestHTTPErrors(t *testing.T) {
 		{"GET", "/v1/subscribe?function=keys:missing", ``, 404, "keys:missing"},
 		{"GET", "/v1/subscribe?function=keys:get&args=x", ``, 400, "args is not valid JSON"},
 		{"GET", "/v1/subscribe?function=keys:get&deltas=1", ``, 400, `deltas must be "true"`},
+		{"GET", "/v1/subscribe?function=keys:get&minIntervalMs=0.5", ``, 400, `minIntervalMs must be an integer from 0 to 3600000, got "0.5"`},
+		{"GET", "/v1/subscribe?function=keys:get&minIntervalMs=3600001", ``, 400, `minIntervalMs must be an integer from 0 to 3600000`},
 		{"GET", "/v1/subscribe?function=keys:get&arguments=1", ``, 400, `unknown parameter "arguments"`},
 		{"GET", "/v2/query", ``, 404, "no endpoint"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -109,7 +110,10 @@ func normalizeCall(call *protocol.Call) *function.Error {
 // newSubscription checks a subscribe request.
 func newSubscription(request *protocol.Request) (*subscription, *function.Error) {
 	s := &subscription{slot: newSlot(request.Resume), id: request.ID, calls: request.Group, isGroup: request.Group != nil}
+	s.minInterval = time.Duration(request.MinIntervalMillis) * time.Millisecond
 	switch {
+	case request.MinIntervalMillis > uint64(protocol.MaxMinInterval.Milliseconds()):
+		return nil, newMinIntervalError(strconv.FormatUint(request.MinIntervalMillis, 10))
 	case !s.isGroup:
 		s.calls = []protocol.Call{request.Call}
 	case request.Function != "" || request.Arguments != nil:
@@ -128,6 +132,10 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 		}
 	}
 	return s, nil
+}
+
+func newMinIntervalError(text string) *function.Error {
+	return newInvalidRequest("%s must be an integer from 0 to %d, got %.40q", protocol.MinIntervalParameter, protocol.MaxMinInterval.Milliseconds(), text)
 }
 
 // acquireRequest returns the charge to pass to releaseRequest.

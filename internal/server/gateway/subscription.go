@@ -46,8 +46,9 @@ type subscription struct {
 	memory    *budget.Account
 	retainedValues
 
-	calls  []protocol.Call // nil once closed
-	charge budget.Charge   // for calls
+	minInterval time.Duration   // see scheduler.Request
+	calls       []protocol.Call // nil once closed
+	charge      budget.Charge   // for calls
 }
 
 // schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
@@ -146,7 +147,7 @@ func (b *binding) subscribe(queries *scheduler.Scheduler, calls []protocol.Call,
 
 func (b *binding) newRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
 	request := newQueryRequest(call, principal, b.subscription.memory.GetFlow())
-	request.IsResumed = b.isResumed
+	request.IsResumed, request.MinInterval = b.isResumed, b.subscription.minInterval
 	if c, isConnection := b.subscriber.(*connection); isConnection {
 		request.Holds = &c.holds
 	}

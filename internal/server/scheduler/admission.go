@@ -162,7 +162,7 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !u.isClosed.Load() {
-		called := invocation{s.getProfile(u.request.Function), arguments, argumentsKey, callee.Version(), u.request.IsAdmin}
+		called := invocation{s.getProfile(u.request.Function), arguments, argumentsKey, callee.Version(), u.request.IsAdmin, u.request.MinInterval}
 		if u.member != nil {
 			u.member.invocation = called
 		}

@@ -115,10 +115,7 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 		if !q.isRemoved.Load() && q.readSet.OverlapsAny(spans) {
 			raiseTimestamp(&q.cell.changedAt, stamp.Timestamp)
 			q.cell.markKeys(patch.AllKeys)
-			if label := q.current.label.Timestamp; label < stamp.Timestamp {
-				q.firstChangedAt = chooseEarlier(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
-			}
-			l.scheduleChange(q, change{stamp: stamp}, class)
+			l.scheduleChange(q, change{stamp: stamp, firstTimestamp: resolved + 1}, class) // from the earliest commit that may have been missed
 		}
 	})
 }

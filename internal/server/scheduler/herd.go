@@ -91,6 +91,10 @@ func (p herdPass) scheduleQuery(q *query, startTime time.Duration) bool {
 	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.throttle != nil && p.scheduler.deferChange(q, last, p.class) {
+		q.cell.nextPassTime = startTime + p.interval
+		return false
+	}
 	isNew := q.recordChange(first)
 	if last.stamp != first.stamp {
 		last.firstTimestamp = first.stamp.Timestamp + 1

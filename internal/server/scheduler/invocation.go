@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/server/function"
@@ -47,6 +48,7 @@ type invocation struct {
 	// argumentsVersion is the version of the function that validated arguments.
 	argumentsVersion uint64
 	isAdmin          bool
+	minInterval      time.Duration
 }
 
 // formatKey returns a key that is equal for the callers who agree on the named claims.
@@ -58,6 +60,7 @@ func (i invocation) formatKey(claimNames []string, identity function.Identity) s
 	if i.isAdmin {
 		key[0] = 1
 	}
+	key = binary.AppendUvarint(key, uint64(i.minInterval))
 	key = appendField(appendField(key, i.profile.name), string(i.argumentsKey))
 	for _, name := range claimNames {
 		key = appendField(appendField(key, name), identity[name]) // JSON is never empty

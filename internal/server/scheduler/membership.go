@@ -67,6 +67,9 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 		return q
 	}
 	q := &query{scheduler: s, id: uint32(len(s.queries)), invocation: called, membership: membership{claimNames: claimNames, key: key}}
+	if called.minInterval > 0 {
+		q.throttle = &throttle{}
+	}
 	if last := len(s.freeIDs) - 1; last >= 0 {
 		q.id, s.freeIDs = s.freeIDs[last], s.freeIDs[:last]
 		s.queries[q.id] = q
@@ -83,6 +86,7 @@ func (s *Scheduler) removeQuery(q *query) {
 	if q.state == backingOff {
 		q.retryTimer.Stop()
 	}
+	q.throttle.stopTimer()
 	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
 	s.timers.moveTimer(q, 0)
 	s.index.Remove(q.id)

@@ -52,8 +52,14 @@ type HoldSummary struct {
 // HasHold returns false only if Subscription.GetCompleteTime is at least progress.Time for all subscriptions with h in their Request.
 func (h *HoldSummary) HasHold(progress *Progress) bool { return h.lastNumber.Load() >= progress.number }
 
-// GetCompleteTime returns a time through which the subscription is complete, if it has a result. It takes no lock.
+// GetCompleteTime returns a time through which the subscription is complete, if it has a result, but for the commits of the
+// last Request.MinInterval before that time. It takes no lock.
 func (u *Subscription) GetCompleteTime(progress *Progress) time.Duration {
+	completeTime := u.getExactCompleteTime(progress)
+	return max(completeTime, min(completeTime+u.request.MinInterval, progress.Time))
+}
+
+func (u *Subscription) getExactCompleteTime(progress *Progress) time.Duration {
 	isHeld := u.hold.lastNumber.Load() >= progress.number
 	completeTime := time.Duration(u.hold.completeTime.Load())
 	if isHeld {
@@ -65,7 +71,7 @@ func (u *Subscription) GetCompleteTime(progress *Progress) time.Duration {
 // holdProgress excludes u from the Progress after last. The caller knows that u is complete through knownTime.
 func (u *Subscription) holdProgress(last *Progress, knownTime time.Duration) {
 	if u.hold.lastNumber.Load() != 0 { // otherwise no sweep has seen u
-		knownTime = max(knownTime, u.GetCompleteTime(last))
+		knownTime = max(knownTime, u.getExactCompleteTime(last))
 	}
 	u.hold.completeTime.Store(int64(knownTime))
 	u.hold.lastNumber.Store(last.number + 1)

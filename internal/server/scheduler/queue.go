@@ -10,6 +10,9 @@ import (
 
 // scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt.
 func (s *Scheduler) scheduleChange(q *query, marked change, class batch.Class) {
+	if q.throttle != nil && s.deferChange(q, marked, class) {
+		return
+	}
 	isNew := q.recordChange(marked)
 	if isNew {
 		s.raiseTarget(q, marked.stamp, class)

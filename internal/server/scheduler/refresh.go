@@ -318,7 +318,10 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		return
 	}
 	s.recordPush(q, label)
-	q.cell.settledLabel.Store(label.Timestamp)
+	isPushOwed := q.throttle != nil && q.throttle.isPushOwed
+	if !isPushOwed {
+		q.cell.settledLabel.Store(label.Timestamp)
+	}
 	q.cell.clearKeys(label.Timestamp)
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
@@ -333,6 +336,9 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	if q.state == queued {
 		s.enqueueQuery(q)
 	} else {
-		q.cell.isPending.Store(q.needsBroadcast)
+		q.cell.isPending.Store(q.needsBroadcast || isPushOwed)
+	}
+	if q.throttle != nil {
+		s.armThrottle(q)
 	}
 }

@@ -47,10 +47,14 @@ func (r *resultState) recordChange(marked change) bool {
 
 // setResult returns the subscriptions to which labeled is to be offered. It requires q.mutex.
 func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) []*Subscription {
-	label := labeled.label.Timestamp
-	recipients := q.takeRecipients(label, label > q.current.label.Timestamp && (isFromRun || q.needsBroadcast))
+	label, now := labeled.label.Timestamp, s.host.Now()
+	isForAll := label > q.current.label.Timestamp && (isFromRun || q.needsBroadcast)
+	if q.throttle != nil {
+		isForAll = q.throttle.admitPush(q, isForAll, now)
+	}
+	recipients := q.takeRecipients(label, isForAll)
 	q.current = labeled
-	q.recordLabel(labeled.label, s.host.Now())
+	q.recordLabel(labeled.label, now)
 	return recipients
 }
 

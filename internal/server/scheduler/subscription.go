@@ -21,6 +21,9 @@ type Request struct {
 	IsAdmin   bool // permits internal functions
 	// IsResumed means that the caller has had a label, so that overload delays the request instead of refusing it.
 	IsResumed bool
+	// MinInterval is the least time between two results for commits, and is added to each deadline. The query does not run meanwhile.
+	// The first result, the answer to Advance and the end of staleness or of an error do not wait.
+	MinInterval time.Duration
 	// Flow is the caller's, and pays for its runs. The callers without one share a flow.
 	Flow *batch.Flow
 	// Holds may be nil.

@@ -142,6 +142,7 @@ func postCall(ctx context.Context, target *serverTarget, path string, request ca
 
 func newWatchCommand() *cobra.Command {
 	var flags callFlags
+	var minInterval time.Duration
 	command := &cobra.Command{
 		Use:     "watch FUNCTION [JSON]",
 		Short:   "Subscribe to a query and print each result",
@@ -163,7 +164,7 @@ func newWatchCommand() *cobra.Command {
 				if err := printUpdate(command, update); err != nil {
 					cancel(err)
 				}
-			}); err != nil {
+			}, client.WithMinInterval(minInterval)); err != nil {
 				return err
 			}
 			if <-ctx.Done(); command.Context().Err() != nil {
@@ -173,6 +174,7 @@ func newWatchCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	command.Flags().DurationVar(&minInterval, "min-interval", 0, "least time between two results, up to 1h")
 	return command
 }
 
