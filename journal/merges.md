@@ -66,6 +66,8 @@ The first version of this entry was written before any code. These parts of it w
 | Reading the watermarks again | A region that absorbs its own child would wait for the child's watermark, which is its own | An absorbed child counts as resolved |
 | Reading the lookups again | A delayed prepare can look up a key that has left in a split and then returns in a merge | A merge outdates every lookup |
 | Reading the backup again | It asks each region for all of its request records, so it would list those of a merged region twice | The request names its keys |
+| Reading the alerts again | An empty replica has no start key, so a new directory cannot tell that its region has ended, and it stays leaderless for good | It asks for its region's watermark, which the absorber answers |
+| Reading the planner again | Draining one of four nodes raises the size of a split eightfold, so regions would merge, and split at its return | Draining stores count |
 | `automatic-merges`, seed 312 | Voters count as lagging just after a move. The planner dropped the pair, balance moved the region back, and it reached generation 297 | A planned pair stays reserved while it lags |
 
 ## Which regions merge

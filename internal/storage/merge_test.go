@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -166,5 +167,54 @@ func TestMalformedMergesChangeNoKeys(t *testing.T) {
 		}
 		require.Equal(t, []string{"m", "t"}, c.listStartKeys())
 		c.write("v", "a", "m", "t")
+	})
+}
+
+// A merge must need no timer, so its delay is that of a few round trips and syncs.
+func TestMergeDelaysWritesOnlyBriefly(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		runSeededCluster(t, seed, 3, storage.Tuning{}, func(c *testCluster) {
+			c.splitAt("m")
+			c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+			c.moveRegion(c.findRegion("m").Region.Id, int(seed%2), int(1-seed%2), 2)
+			c.sleep(2 * time.Second)
+			isMerged := false
+			c.host.Go(func() {
+				c.mergeAt("m")
+				isMerged = true
+			})
+			for !isMerged {
+				startTime := c.host.Now()
+				_, err := c.client.Commit(c.newTransaction("v", "n"), timeout)
+				require.True(t, err == nil || errors.Is(err, kv.ErrConflict), "%v", err)
+				require.Less(t, c.host.Now()-startTime, 20*time.Millisecond)
+			}
+		})
+	}
+}
+
+// Such a replica has no keys by which the directory could tell that its region has ended.
+func TestEmptyReplicaOfAnAbsorbedRegionIsDestroyed(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("m")
+		for _, report := range c.getStatus().Regions {
+			c.moveRegion(report.Region.Id, 0, 1, 2)
+		}
+		c.sleep(3 * time.Second)
+		restoreSnapshots := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return len(message.GetPeerBatch().GetSnapshotChunks()) > 0
+		})
+		require.Error(t, c.client.MoveRegion(c.findRegion("m").Region.Id, c.getStoreIDs(0, 1, 3), 0, time.Second))
+		image := c.nodes[3].kill(true)
+		restoreSnapshots()
+		c.sleep(5 * time.Second)
+		c.mergeAt("m")
+		for nodeIndex := range 3 {
+			c.restartNode(nodeIndex, false)
+		}
+		c.startNode(3, image)
+		c.sleep(time.Second)
+		require.Equal(t, 1, c.getMetric(3, "leaderless_replicas"))
+		c.waitUntil("the replica is destroyed", time.Minute, func() bool { return c.getMetric(3, "leaderless_replicas") == 0 })
 	})
 }

@@ -122,6 +122,7 @@ func newWatermarksMessage(regions *actor.Table, request *wire.WatermarksRequest)
 	for _, regionID := range request.GetMissingRegionIds() {
 		if absorber := regions.FindAbsorber(regionID); absorber != nil {
 			addRegion(regionID, absorber)
+			watermarks.AbsorbedRegionIds = append(watermarks.AbsorbedRegionIds, regionID)
 		}
 	}
 	return &wire.Message{Body: &wire.Message_Watermarks{Watermarks: watermarks}}

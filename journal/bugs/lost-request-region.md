@@ -22,4 +22,13 @@ quorum is unreachable, a server cannot tell a new request from one that committe
 accepted, and ids may be dated 24 hours ahead. Each region would need a durable ceiling on them, and one client with a fast clock would raise it and so defeat the scheme.
 Routing, splits, backups and servers of earlier releases all assume that the hash alone selects the region.
 
+Two later designs would spare the requests that begin during the outage, and neither was built. A request that was sent before it stalls in any design.
+
+| Design | What it needs |
+|---|---|
+| A server that has never sent a prepare for an id says so. A client that has sent the id once, on this connection, draws another | Both clients, and a record in the offline queue that the id has never left. HTTP callers with their own ids gain nothing |
+| An id that is dated ahead is also recorded beside the system region, which then takes the ids of an outage | Every server must agree on each outage's range of times for 24 hours, across backups too. An error runs a request twice |
+
+A [home](../../docs/functions.md#request-homes) avoids the problem for a mutation that declares one.
+
 **Test.** `TestKnownIssueLostRequestRegionStallsCommitsOfOtherKeys` is expected to fail.

@@ -1384,9 +1384,10 @@ type Watermarks struct {
 	PartialWatermarks []*PartialWatermark    `protobuf:"bytes,3,rep,name=partial_watermarks,json=partialWatermarks,proto3" json:"partial_watermarks,omitempty"`
 	// The same of every participant that the region's prepare lists. A region with a partial list keeps a commit until those
 	// that it lists have settled it, and so for as long as any participant is in doubt.
-	Settled       *Watermarks `protobuf:"bytes,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settled           *Watermarks `protobuf:"bytes,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	AbsorbedRegionIds []uint64    `protobuf:"varint,5,rep,packed,name=absorbed_region_ids,json=absorbedRegionIds,proto3" json:"absorbed_region_ids,omitempty"` // those of WatermarksRequest.missing_region_ids that it answers for
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -1443,6 +1444,13 @@ func (x *Watermarks) GetPartialWatermarks() []*PartialWatermark {
 func (x *Watermarks) GetSettled() *Watermarks {
 	if x != nil {
 		return x.Settled
+	}
+	return nil
+}
+
+func (x *Watermarks) GetAbsorbedRegionIds() []uint64 {
+	if x != nil {
+		return x.AbsorbedRegionIds
 	}
 	return nil
 }
@@ -1628,7 +1636,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\x12+\n" +
 	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"A\n" +
 	"\x11WatermarksRequest\x12,\n" +
-	"\x12missing_region_ids\x18\x01 \x03(\x04R\x10missingRegionIds\"\xc4\x01\n" +
+	"\x12missing_region_ids\x18\x01 \x03(\x04R\x10missingRegionIds\"\xf4\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -1637,7 +1645,8 @@ const file_transaction_proto_rawDesc = "" +
 	"timestamps\x18\x02 \x03(\x06R\n" +
 	"timestamps\x12H\n" +
 	"\x12partial_watermarks\x18\x03 \x03(\v2\x19.readset.PartialWatermarkR\x11partialWatermarks\x12-\n" +
-	"\asettled\x18\x04 \x01(\v2\x13.readset.WatermarksR\asettled\"\x83\x01\n" +
+	"\asettled\x18\x04 \x01(\v2\x13.readset.WatermarksR\asettled\x12.\n" +
+	"\x13absorbed_region_ids\x18\x05 \x03(\x04R\x11absorbedRegionIds\"\x83\x01\n" +
 	"\x10PartialWatermark\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x124\n" +

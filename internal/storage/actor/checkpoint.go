@@ -27,6 +27,9 @@ func (a *actor) writePeriodicCheckpoint() {
 		r.Log.Truncate(previous.appliedIndex)
 	}
 	a.transfers.backlogBytes = min(a.transfers.backlogBytes, r.Log.GetByteCount())
+	if r.State == nil && !r.KnowsLeader() { // without keys, only the answer to this lookup can show that the region was absorbed
+		a.table.GetWatermark(a.regionID, 0)
+	}
 	hasOutcomes := r.State != nil && r.State.HasOutcomes()
 	if hasOutcomes {
 		r.State.DropOutcomes(a.table.GetWatermark, a.table.GetSettledWatermark)

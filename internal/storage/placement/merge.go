@@ -45,6 +45,21 @@ type mergePolicy struct {
 	recordStride       int
 }
 
+// newMergePolicy counts the stores that are draining. Their return would split again what a smaller cluster merges.
+func newMergePolicy(options *Options, view View) *mergePolicy {
+	storeCount, totalBytes := 0, uint64(0)
+	for _, s := range view.Stores {
+		if s.Record.State == wire.StoreRecord_ACTIVE || s.Record.State == wire.StoreRecord_DRAINING {
+			storeCount++
+		}
+	}
+	for _, report := range view.Regions {
+		totalBytes += report.ByteCount
+	}
+	splitBytes := options.GetSplitBytes(GetMaxRegionBytes(totalBytes, storeCount, view.ReplicationFactor))
+	return &mergePolicy{view.Now, uint64(mergedSizeShare * float64(splitBytes)), options.MaxMergedWritesPerSecond, GetRecordStride(storeCount)}
+}
+
 func (p *mergePolicy) shouldMerge(target, source *region) bool {
 	isEligible := func(r *region) bool {
 		return p.now >= r.history.merge.eligibleTime && !r.report.IsPinned && r.copyset.isWellFormed && r.copyset.isStable
@@ -58,17 +73,8 @@ func (p *mergePolicy) shouldMerge(target, source *region) bool {
 }
 
 // mergeRegions continues the planned merges, and then pairs further neighbors: first those on the same stores.
-func (c *cluster) mergeRegions(options *Options, maxRegionBytes uint64) {
-	activeStoreCount, mergeCount := 0, 0
-	for _, s := range c.stores {
-		if s.isActive {
-			activeStoreCount++
-		}
-	}
-	policy := mergePolicy{
-		now: c.now, maxBytes: uint64(mergedSizeShare * float64(options.GetSplitBytes(maxRegionBytes))),
-		maxWritesPerSecond: options.MaxMergedWritesPerSecond, recordStride: GetRecordStride(activeStoreCount),
-	}
+func (c *cluster) mergeRegions(options *Options, policy *mergePolicy) {
+	mergeCount := 0
 	isPlanned := func(target, source *region) bool { return source.history.merge.targetID == target.report.Region.Id }
 	areIdle := func(target, source *region) bool { return mergeCount < maxMergeCount && target.isIdle && source.isIdle }
 	areColocated := func(target, source *region) bool { return areIdle(target, source) && target.copyset == source.copyset }

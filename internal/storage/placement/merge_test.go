@@ -91,3 +91,14 @@ func TestFailedMergesAreRepeatedLessAndLessOften(t *testing.T) {
 	}
 	require.InDelta(t, 6, requestCount, 2)
 }
+
+func TestDrainOfAStoreMergesNothingThatItsReturnWouldSplit(t *testing.T) {
+	m := newMergeModel(t, 4, 24, 1<<30, 1)
+	m.planner.options.MaxSplitBytes = DefaultMaxRegionBytes
+	m.view.Stores[0].Record.State = wire.StoreRecord_DRAINING
+	m.settle()
+	require.Len(t, m.view.Regions, 1+24)
+	m.view.Stores[0].Record.State = wire.StoreRecord_DECOMMISSIONING
+	m.settle()
+	require.Less(t, len(m.view.Regions), 1+6)
+}

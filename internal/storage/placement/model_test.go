@@ -77,6 +77,9 @@ func (m *model) step() []*wire.Operation {
 	}
 	for _, operation := range operations {
 		report := reports[operation.RegionId]
+		if operation.IsLeaderFirst && operation.Generation < report.Region.Generation { // its copy has just finished
+			continue
+		}
 		require.Equal(m.t, report.Region.Generation, operation.Generation)
 		if operation.IsLeaderFirst {
 			require.True(m.t, report.Region.HasVoter(operation.LeaderStoreId))

@@ -66,9 +66,7 @@ type View struct {
 	ReplicationFactor int
 	Stores            []Store
 	Regions           []*wire.RegionReport // at most one per region, in a reproducible order
-	// CanMerge requires that Regions has every region in key order. MaxRegionBytes is then the result of GetMaxRegionBytes.
-	CanMerge       bool
-	MaxRegionBytes uint64
+	CanMerge          bool                 // requires that Regions has every region, in key order
 }
 
 // Store is the state of one store.
@@ -124,7 +122,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c.repairRegions()
 	c.followSystemRegion()
 	if view.CanMerge {
-		c.mergeRegions(&p.options, view.MaxRegionBytes)
+		c.mergeRegions(&p.options, newMergePolicy(&p.options, view))
 	}
 	c.markRedundantCopysets()
 	c.weighRegions((*region).getByteWeight)

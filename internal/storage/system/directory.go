@@ -233,8 +233,7 @@ func (d *Directory) Tick(now time.Duration) {
 		})
 	}
 	maxRegionBytes, isComplete := computeMaxRegionBytes(view.Regions, system)
-	d.MaxRegionBytes, view.MaxRegionBytes = maxRegionBytes, maxRegionBytes
-	view.CanMerge = isComplete && system.GetClusterVersion() >= clusterversion.Merges
+	d.MaxRegionBytes, view.CanMerge = maxRegionBytes, isComplete && system.GetClusterVersion() >= clusterversion.Merges
 	for _, operation := range d.planner.Plan(view) {
 		d.changeTime = d.now
 		address := d.Info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
