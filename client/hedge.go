@@ -26,6 +26,13 @@ type dialRace struct {
 	isUrgent bool
 	// acceptsAny makes the first answer win if no acceptable one follows within a step.
 	acceptsAny bool
+	// mayBeBalanced means that the only candidate may be a load balancer, whose next server may answer better.
+	mayBeBalanced bool
+}
+
+// hasUntriedServer reports whether a candidate is worth another dial at once, after dialCount.
+func (r *dialRace) hasUntriedServer(dialCount int) bool {
+	return dialCount == 0 || r.mayBeBalanced && dialCount < quickStepCount
 }
 
 // getStep returns how many dials the step with index starts, and the time until the next.
@@ -34,7 +41,7 @@ func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (
 	if r.isUrgent {
 		delay = hedgeDelay
 	}
-	if r.isUrgent && candidateCount == 1 && index < quickStepCount { // a load balancer sends a share of them to the silent server
+	if r.isUrgent && r.mayBeBalanced && index < quickStepCount { // a load balancer sends a share of them to the silent server
 		dialCount = index + 1
 	}
 	if candidateCount > 1 && index >= max(candidateCount, quickStepCount) { // more would only queue up at paused servers
@@ -93,7 +100,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 			default:
 				outcome.dialed.discard()
 			}
-			if winner == nil && ctx.Err() == nil && dialCounts[chooseNext().name] == 0 {
+			if winner == nil && ctx.Err() == nil && race.hasUntriedServer(dialCounts[chooseNext().name]) {
 				dialNext()
 			}
 		}

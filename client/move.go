@@ -76,7 +76,9 @@ func (c *connection) tryMove(candidates []server, isBetter func(*dialedSocket) b
 	if _, err := c.client.fetchToken(); err != nil {
 		return // without a token, the client would lose a working connection
 	}
-	successor, err := c.client.runRace(c.lifetime, dialRace{listCandidates: func() []server { return candidates }, isAcceptable: isBetter})
+	successor, err := c.client.runRace(c.lifetime, dialRace{
+		listCandidates: func() []server { return candidates }, isAcceptable: isBetter, mayBeBalanced: c.client.servers.hasSingleURL(),
+	})
 	if err == nil {
 		c.adoptSuccessor(c.lifetime, successor, cause, drainTimeout)
 	}

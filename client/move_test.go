@@ -225,3 +225,19 @@ func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {
 		require.Equal(m.t, testURLs[1], m.currentURL)
 	})
 }
+
+func TestClientDialsASingleURLAgainAtOnceAfterABadAnswer(t *testing.T) {
+	const proxyURL = "http://proxy:1"
+	for _, line := range []protocol.Response{{Type: protocol.TypeMove, MaxDelayMillis: 700}, {Type: protocol.TypeDrain}} {
+		runWithMocks(t, []string{proxyURL, testURLs[0]}, func(m *mockCluster) {
+			m.connect(Options{URLs: []string{proxyURL}})
+			late, timely := m.servers[proxyURL], m.servers[testURLs[0]]
+			late.hello.DelayMillis, late.isDown = 1400, line.Type == protocol.TypeDrain
+			late.replacement, late.maxDialCount = timely, quickStepCount
+			m.send(line)
+			m.advanceTime(2 * minBackoff)
+			require.Len(t, timely.sockets, 1)
+			require.Len(t, m.disconnects, 1)
+		})
+	}
+}

@@ -38,7 +38,8 @@ func (c *Client) maintainConnection() {
 			isAcceptable: func(dialed *dialedSocket) bool {
 				return !c.servers.adoptURLs(dialed.server, dialed.hello.ServerURLs) && !dialed.hello.IsAvoided
 			},
-			acceptsAny: true,
+			acceptsAny:    true,
+			mayBeBalanced: c.servers.hasSingleURL() && failureCount <= 1, // later attempts would only add to an outage
 		}
 		dialed, token, err := c.prepareConnection(successor, race)
 		successor = nil

@@ -104,6 +104,8 @@ func (l *serverList) getOrder() []server {
 	return l.ordered
 }
 
+func (l *serverList) hasSingleURL() bool { return len(l.getOrder()) == 1 }
+
 func (l *serverList) getFirst() server { return l.getOrder()[0] }
 
 // listCandidates returns all servers: those in targetURLs, the others, and then current. Each part is in the order of rank, and

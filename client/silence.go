@@ -56,6 +56,7 @@ func (c *connection) leaveSilentServer(silence context.Context, isPingOverdue <-
 		listCandidates: func() []server { return client.servers.listCandidates(c.server, nil, 0) },
 		isAcceptable:   func(*dialedSocket) bool { return true },
 		isUrgent:       true,
+		mayBeBalanced:  client.servers.hasSingleURL(),
 	})
 	if err != nil {
 		return

@@ -62,7 +62,8 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		err = newInvalidRequest("%s requires a WebSocket upgrade, with the headers Upgrade, Connection, Sec-WebSocket-Key and Sec-WebSocket-Version: 13", protocol.SyncPath)
 	}
 	if err == nil && g.isIsolated.Load() {
-		err = errIsolated
+		g.refuseIsolated(writer)
+		return
 	}
 	if err != nil {
 		WriteError(writer, err, false)
@@ -130,15 +131,19 @@ func (c *connection) open(stream net.Conn) error {
 	return nil
 }
 
-// release frees everything that a closing connection holds.
-func (c *connection) release() {
+// release frees everything that a closing connection holds, but with retainsSocket not yet its socket.
+func (c *connection) release(retainsSocket bool) {
 	g := c.gateway
 	c.closeSubscriptions()
 	c.lastPongTime.Store(math.MaxInt64)
 	c.reader, c.deferredLines = protocol.LineReader{}, nil
 	c.memory.Release(&c.inputCharge)
 	g.sockets.removeConnection(c)
-	_ = c.stream.Close()
+	if retainsSocket {
+		g.retainSocket(c.socket)
+	} else {
+		_ = c.stream.Close()
+	}
 	c.mutex.Lock()
 	c.discardOutput()
 	c.mutex.Unlock()

@@ -92,6 +92,7 @@ type Gateway struct {
 	limits      *limiter
 	descriptors descriptorQuota
 	idleSockets idleSockets
+	retained    retainedSockets
 	metrics     *metrics
 	routes      *http.ServeMux
 
@@ -188,6 +189,7 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
 		c.closeSubscriptions()
 	}
+	g.closeRetainedSockets()
 	g.sockets.stop()
 	close(g.closed)
 }

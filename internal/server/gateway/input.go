@@ -58,13 +58,19 @@ func (c *connection) RunJob(w *batch.Worker) {
 		c.flushAndUnlock()
 		c.closeSubscriptions()
 		c.mutex.Lock()
+	} else if errors.Is(err, protocol.ErrClosedByPeer) && !c.isClosing && !c.isBlocked && c.gateway.canRetainSocket() {
+		c.markClosing("closed")
+		c.isBlocked = true // a flush that is already queued writes nothing
+		c.mutex.Unlock()
+		c.release(true)
+		return
 	} else if c.isAborted || err != nil && !errors.Is(err, errWouldBlock) {
 		if errors.Is(err, protocol.ErrClosedByPeer) {
 			c.queueClose("closed", status)
 		}
 		c.markClosing("closed") // a peer that left without a close frame gets none
 		c.flushAndUnlock()
-		c.release() // eventCount stays above 0, so the job never runs again
+		c.release(false) // eventCount stays above 0, so the job never runs again
 		return
 	}
 	c.writeRemainderAndUnlock()

@@ -120,6 +120,7 @@ func (g *Gateway) monitorLiveness() {
 		}
 		g.lowPriorityFlushes.expediteLateFlushes(now)
 		g.heartbeatFlushes.expediteLateFlushes(now)
+		g.closeRetainedSockets()
 		if g.isIsolated.Load() {
 			g.evictConnections(now)
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -146,4 +147,26 @@ func TestHeartbeatIntervalAppliesOnlyWithoutALease(t *testing.T) {
 	g := &Gateway{config: Config{HeartbeatInterval: 5 * time.Minute}, timeouts: defaultTimeouts}
 	require.Equal(t, 5*time.Minute, g.getHeartbeatInterval(&lease{}))
 	require.Equal(t, 800*time.Millisecond, g.getHeartbeatInterval(&lease{maxStaleness: 2 * time.Second}))
+}
+
+func TestFailingServerRetainsTheSocketsOfLeavingAndRefusedClientsUntilItRecovers(t *testing.T) {
+	s := startServer(t, newStore())
+	countRetained := func() int {
+		s.retained.mutex.Lock()
+		defer s.retained.mutex.Unlock()
+		return s.retained.sockets.GetLength()
+	}
+	leaving := newClient(t, client.Options{URLs: []string{s.url}, MaxStaleness: time.Hour})
+	subscribe(t, leaving, "keys:get", "a").waitForValue("null")
+	s.plan.Store(&membership.Plan{MaxTargetDelay: time.Second})
+	leaving.Close()
+	waitUntil(t, func() bool { return countRetained() == 1 && s.CountConnections() == 0 })
+
+	s.SetIsolated(true)
+	s.plan.Store(&membership.Plan{})
+	_, _, _, err := ws.Dial(t.Context(), strings.Replace(s.url, "http", "ws", 1)+protocol.SyncPath)
+	require.Equal(t, ws.StatusError(http.StatusServiceUnavailable), err)
+	waitUntil(t, func() bool { return countRetained() == 2 })
+	s.SetIsolated(false)
+	waitUntil(t, func() bool { return len(s.descriptors.semaphore) <= 1 }) // a pending Accept holds one
 }

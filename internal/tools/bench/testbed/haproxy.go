@@ -1,15 +1,17 @@
 package testbed
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/readset/readset/internal/tools/bench/target"
 )
 
 // socketsPerProxy leaves each process of HAProxy, which needs two descriptors for a socket, room for the dials of a failover.
@@ -30,6 +32,7 @@ frontend readset
     default_backend servers
 backend servers
     balance %s
+    source %s
     option httpchk GET /readyz
 `
 
@@ -40,24 +43,18 @@ func (c *Cluster) StartHAProxy(ctx context.Context, algorithm string, socketCoun
 	if err != nil {
 		return "", err
 	}
-	address, configFile := listener.Addr().String(), c.local.GetPath("haproxy.cfg")
+	address := listener.Addr().String()
 	_ = listener.Close() // it only reserved the port
-	config := fmt.Appendf(nil, haproxyConfig, address, algorithm)
-	for _, server := range c.ListServers() {
-		config = fmt.Appendf(config, "    server %s %s check\n", server, server.GetAddress())
-	}
-	if err := os.WriteFile(configFile, config, 0o600); err != nil {
-		return "", err
-	}
-	if output, err := exec.CommandContext(ctx, "haproxy", "-c", "-f", configFile).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("check the configuration of haproxy: %w: %s", err, bytes.TrimSpace(output))
-	}
-	for range 1 + socketCount/socketsPerProxy {
+	for index := range 1 + socketCount/socketsPerProxy {
+		configFile, err := c.writeHAProxyConfig(index, address, algorithm)
+		if err != nil {
+			return "", err
+		}
 		var log strings.Builder
 		command := exec.CommandContext(ctx, "haproxy", "-f", configFile)
 		command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := command.Start(); err != nil {
-			return "", err
+			return "", fmt.Errorf("--haproxy: %w", err)
 		}
 		go func() {
 			if err := command.Wait(); ctx.Err() == nil {
@@ -67,4 +64,16 @@ func (c *Cluster) StartHAProxy(ctx context.Context, algorithm string, socketCoun
 	}
 	time.Sleep(pollInterval) // clients retry, but would all reach the process that listens first
 	return "http://" + address, nil
+}
+
+// writeHAProxyConfig gives each process its own source address, since a connect becomes slow once half the ports of one are in use.
+func (c *Cluster) writeHAProxyConfig(index int, address, algorithm string) (configFile string, err error) {
+	source := target.ClientHosts.Addr().As4()
+	source[3] = byte(1 + index)
+	config := fmt.Appendf(nil, haproxyConfig, address, algorithm, netip.AddrFrom4(source))
+	for _, server := range c.ListServers() {
+		config = fmt.Appendf(config, "    server %s %s check\n", server, server.GetAddress())
+	}
+	configFile = c.local.GetPath(fmt.Sprintf("haproxy-%d.cfg", index))
+	return configFile, os.WriteFile(configFile, config, 0o600)
 }

@@ -207,6 +207,7 @@ export class Connection {
         isAcceptable: ({ server, hello }: DialedSocket) =>
           !this.#servers.adoptUrls(server, hello.servers) && !hello.avoid,
         acceptsAny: true,
+        mayBeBalanced: this.#servers.hasSingleUrl && this.#failureCount <= 1, // later ones would only add to an outage
       };
       const dialed = successor ?? (await this.#dialer.runRace(race, attempt.lifetime.signal));
       if (this.#attempt === attempt) this.#useSocket(attempt, dialed);
@@ -375,7 +376,7 @@ export class Connection {
     } catch {
       return; // without a token, the client would lose a working connection
     }
-    const race = { listCandidates: () => candidates, isAcceptable: isBetter };
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced: this.#servers.hasSingleUrl };
     const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
     if (!successor || this.#attempt !== attempt) return successor?.close();
     this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);

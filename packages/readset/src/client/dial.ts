@@ -25,6 +25,8 @@ export interface DialRace {
   isUrgent?: boolean;
   /** The first answer wins if no acceptable one follows within a step. */
   acceptsAny?: boolean;
+  /** The only candidate may be a load balancer, whose next server may answer better. */
+  mayBeBalanced?: boolean;
 }
 
 /** Opens the WebSockets of one client. */
@@ -91,7 +93,7 @@ export class Dialer {
         }
         if (dialed !== fallback) dialed?.close();
         if (!pending.delete(dial)) return;
-        if (countDials(chooseNext()) === 0) void dialNext();
+        if (countDials(chooseNext()) < (race.mayBeBalanced ? QUICK_STEP_COUNT : 1)) void dialNext();
         else if (pending.size === 0) finish();
       };
       const startStep = (index: number) => {

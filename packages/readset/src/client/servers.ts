@@ -48,6 +48,10 @@ export class ServerList {
     return this.#ordered[0]!;
   }
 
+  get hasSingleUrl(): boolean {
+    return this.#ordered.length === 1;
+  }
+
   setAffinityKey(affinityKey: string | undefined): void {
     if (affinityKey !== undefined && typeof affinityKey !== "string") {
       throw new TypeError(`affinityKey must be a string, got ${typeof affinityKey}`);
