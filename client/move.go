@@ -76,8 +76,10 @@ func (c *connection) tryMove(candidates []server, isBetter func(*dialedSocket) b
 	if _, err := c.client.fetchToken(); err != nil {
 		return // without a token, the client would lose a working connection
 	}
+	hasSingleURL := c.client.servers.hasSingleURL()
 	successor, err := c.client.runRace(c.lifetime, dialRace{
-		listCandidates: func() []server { return candidates }, isAcceptable: isBetter, mayBeBalanced: c.client.servers.hasSingleURL(),
+		listCandidates: func() []server { return candidates }, isAcceptable: isBetter,
+		mayBeBalanced: hasSingleURL, isUrgent: hasSingleURL && c.maxTargetDelayMillis.Load() > 0,
 	})
 	if err == nil {
 		c.adoptSuccessor(c.lifetime, successor, cause, drainTimeout)

@@ -54,7 +54,8 @@ func (c *connection) leaveSilentServer(silence context.Context, isPingOverdue <-
 	client := c.client
 	successor, err := client.runRace(silence, dialRace{
 		listCandidates: func() []server { return client.servers.listCandidates(c.server, nil, 0) },
-		isAcceptable:   func(*dialedSocket) bool { return true },
+		isAcceptable:   func(dialed *dialedSocket) bool { return !dialed.hello.IsAvoided },
+		acceptsAny:     true,
 		isUrgent:       true,
 		mayBeBalanced:  client.servers.hasSingleURL(),
 	})

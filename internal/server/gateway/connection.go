@@ -42,10 +42,10 @@ type connection struct {
 
 	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
 	lastPongTime   atomic.Int64 // the same, and the highest value once the connection is released
+	moveTime       atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure
 	uploadDeadline atomic.Int64 // see isUploading
 	eventCount     atomic.Int64 // see recordEvent
 	account        account
-	pickTimes      [purposeCount]time.Duration // guarded by registry.mutex
 	input
 }
 
@@ -148,7 +148,8 @@ func (c *connection) release(retainsSocket bool) {
 	c.discardOutput()
 	c.mutex.Unlock()
 	c.memory.Close()
-	g.recordDeparture(g.registry.removeConnection(c))
+	g.registry.removeConnection(c)
+	g.recordDeparture(c)
 	g.limits.release(&c.account, usage{resourceConnections: 1})
 }
 

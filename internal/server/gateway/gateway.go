@@ -108,6 +108,7 @@ type Gateway struct {
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
 	isIsolated                          atomic.Bool              // see SetIsolated
+	isAcceptDeferred                    atomic.Bool              // see socketListener
 	advertisedURLs                      atomic.Pointer[[]string] // see setServerURLs
 	balancer                            membership.Balancer
 	plan                                atomic.Pointer[membership.Plan] // the last one of balancer
@@ -138,7 +139,7 @@ func New(config Config) *Gateway {
 	g.balancer.URL = config.AdvertisedURL
 	g.plan.Store(&membership.Plan{})
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
-	g.registry.connections, g.registry.pingable = map[*connection]struct{}{}, map[*connection]struct{}{}
+	g.registry.connections, g.registry.pingTimes = map[*connection]struct{}{}, map[*connection]time.Duration{}
 	g.headerMemory, g.adminMemory = newUploadMemory(config.Memory.GetLimitBytes()), newUploadMemory(config.Memory.GetLimitBytes())
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
@@ -159,7 +160,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	if g.config.MeasureDelays != nil {
 		go g.monitorDelays()
 	}
-	listener = &socketListener{Listener: listener, semaphore: g.descriptors.semaphore, idle: &g.idleSockets, closed: make(chan struct{})}
+	listener = &socketListener{Listener: listener, semaphore: g.descriptors.semaphore, idle: &g.idleSockets, isDeferred: &g.isAcceptDeferred, closed: make(chan struct{})}
 	if g.config.TLSConfig != nil {
 		listener = tls.NewListener(listener, g.config.TLSConfig)
 	}

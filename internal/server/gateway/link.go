@@ -15,14 +15,15 @@ import (
 const minPingedCount = 16
 
 func (g *Gateway) pingClient(now time.Duration) sentPing {
-	for _, c := range g.registry.pickConnections(forPing, 1, now) {
-		c.mutex.Lock()
-		c.queueControlFrame(ws.NewPingFrame(nil))
-		caller := getCallerKey(c.principal, c.socket.RemoteAddr().String())
-		c.flushAndUnlock()
-		return sentPing{c, caller, now}
+	c := g.registry.pickForPing(now)
+	if c == nil {
+		return sentPing{time: now}
 	}
-	return sentPing{time: now}
+	c.mutex.Lock()
+	c.queueControlFrame(ws.NewPingFrame(nil))
+	caller := getCallerKey(c.principal, c.socket.RemoteAddr().String())
+	c.flushAndUnlock()
+	return sentPing{c, caller, now}
 }
 
 // pingLog measures the delay of the link to the clients, by one ping per membership.SampleInterval. The pings wait behind the pushes,

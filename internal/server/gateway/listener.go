@@ -5,12 +5,14 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/membership"
 )
 
 const (
@@ -89,8 +91,11 @@ type socketListener struct {
 	net.Listener
 	semaphore chan struct{}
 	idle      *idleSockets
-	closed    chan struct{}
-	closeOnce sync.Once
+	// isDeferred also leaves connections in the kernel, while a server that lacks CPU moves its clients. A load balancer sends
+	// a share of their dials back, and those handshakes would keep the server from asking the other clients.
+	isDeferred *atomic.Bool
+	closed     chan struct{}
+	closeOnce  sync.Once
 }
 
 func (l *socketListener) Accept() (net.Conn, error) {
@@ -110,11 +115,14 @@ func (l *socketListener) Accept() (net.Conn, error) {
 func (l *socketListener) acquireDescriptor() bool {
 	for {
 		var retry <-chan time.Time
-		if len(l.semaphore) == cap(l.semaphore) {
+		semaphore := l.semaphore
+		if l.isDeferred.Load() {
+			retry, semaphore = time.After(membership.SampleInterval), nil
+		} else if len(semaphore) == cap(semaphore) {
 			retry = time.After(l.idle.closeOldest())
 		}
 		select {
-		case l.semaphore <- struct{}{}:
+		case semaphore <- struct{}{}:
 			return true
 		case <-l.closed:
 			return false

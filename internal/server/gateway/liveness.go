@@ -28,8 +28,8 @@ const (
 type registry struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
-	// pingable excludes the clients whose lease outlasts every delay that a server measures. A ping would only wake their radio.
-	pingable    map[*connection]struct{}
+	// pingTimes excludes the clients whose lease outlasts every delay that a server measures. A ping would only wake their radio.
+	pingTimes   map[*connection]time.Duration
 	unscheduled []*connection // added since the last takeUnscheduled
 }
 
@@ -38,18 +38,16 @@ func (r *registry) addConnection(c *connection) {
 	defer r.mutex.Unlock()
 	r.connections[c] = struct{}{}
 	if c.lease.maxStaleness <= membership.MaxDelay {
-		r.pingable[c] = struct{}{}
+		r.pingTimes[c] = 0
 	}
 	r.unscheduled = append(r.unscheduled, c)
 }
 
-// removeConnection returns when c was last picked for a move, or 0.
-func (r *registry) removeConnection(c *connection) time.Duration {
+func (r *registry) removeConnection(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.connections, c)
-	delete(r.pingable, c)
-	return c.pickTimes[forMove]
+	delete(r.pingTimes, c)
 }
 
 func (r *registry) listConnections() []*connection {
@@ -64,26 +62,36 @@ func (r *registry) countConnections() int {
 	return len(r.connections)
 }
 
-// pickConnections returns up to count random connections that were not picked for purpose within its interval.
-func (r *registry) pickConnections(purpose pickPurpose, count int, now time.Duration) (picked []*connection) {
+// pickForMove returns up to count random connections that were not picked within moveInterval, and have not left.
+func (r *registry) pickForMove(count int, now time.Duration) (picked []*connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	candidates := r.connections
-	if purpose == forPing {
-		candidates = r.pingable
-	}
-	if purpose == forPing && len(candidates) < minPingedCount {
-		return nil
-	}
-	for c := range candidates {
+	for c := range r.connections {
 		if len(picked) >= count {
 			break
 		}
-		if c.pickTimes[purpose] == 0 || now-c.pickTimes[purpose] >= pickIntervals[purpose] {
-			c.pickTimes[purpose], picked = now, append(picked, c)
+		moveTime := c.moveTime.Load()
+		if (moveTime == 0 || now-time.Duration(moveTime) >= moveInterval) && c.moveTime.CompareAndSwap(moveTime, int64(now)) {
+			picked = append(picked, c)
 		}
 	}
 	return picked
+}
+
+// pickForPing returns the first of a random order that was not picked within protocol.DefaultMaxStaleness, or nil.
+func (r *registry) pickForPing(now time.Duration) *connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.pingTimes) < minPingedCount {
+		return nil
+	}
+	for c, pingTime := range r.pingTimes {
+		if pingTime == 0 || now-pingTime >= protocol.DefaultMaxStaleness {
+			r.pingTimes[c] = now
+			return c
+		}
+	}
+	return nil
 }
 
 func (r *registry) takeUnscheduled() (connections []*connection) {

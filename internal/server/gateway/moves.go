@@ -9,17 +9,8 @@ import (
 	"github.com/readset/readset/internal/server/membership"
 )
 
-// pickPurpose is what a random connection is asked for.
-type pickPurpose uint8
-
-const (
-	forPing pickPurpose = iota
-	forMove
-	purposeCount
-)
-
-// pickIntervals bound how often one connection is asked.
-var pickIntervals = [purposeCount]time.Duration{forPing: 2 * time.Second, forMove: 200 * time.Millisecond}
+// moveInterval bounds how often one client is asked to move.
+const moveInterval = 4 * membership.SampleInterval
 
 // Delays says how far behind a server is.
 type Delays struct {
@@ -42,6 +33,7 @@ func (g *Gateway) monitorDelays() {
 		pings.add(g.pingClient(now))
 		plan := g.balancer.Plan(now, sample, view)
 		g.plan.Store(&plan)
+		g.isAcceptDeferred.Store(plan.IsShedding && delays.Pool >= membership.LateDelay/2)
 		g.metrics.delay.Set(plan.Delay.Seconds())
 		g.requestMoves(plan)
 		g.moveEventStreams(int(math.Ceil(plan.StreamShare * float64(sample.ConnectionCount-socketCount))))
@@ -62,16 +54,16 @@ func (g *Gateway) requestMoves(plan membership.Plan) {
 	if plan.MaxTargetDelay == 0 {
 		reason = "load"
 	}
-	for _, c := range g.registry.pickConnections(forMove, plan.MoveCount, g.getTime()) {
+	for _, c := range g.registry.pickForMove(plan.MoveCount, g.getTime()) {
 		c.sendResponse(&protocol.Response{Type: protocol.TypeMove, ServerURLs: plan.TargetURLs, MaxDelayMillis: plan.MaxTargetDelay.Milliseconds()})
 		g.metrics.moveRequests.WithLabelValues(reason).Inc()
 	}
 }
 
-// recordDeparture takes the time at which a closed connection was last asked to move, or 0.
-func (g *Gateway) recordDeparture(moveTime time.Duration) {
-	now := g.getTime()
-	if moveTime == 0 || now-moveTime > protocol.DefaultMaxStaleness {
+// recordDeparture follows the end of the input of c, and may be repeated. A late server would learn of that too late from the job of c.
+func (g *Gateway) recordDeparture(c *connection) {
+	now, moveTime := g.getTime(), time.Duration(c.moveTime.Swap(math.MaxInt64))
+	if moveTime == 0 || moveTime == math.MaxInt64 || now-moveTime > protocol.DefaultMaxStaleness {
 		return
 	}
 	wasImpaired := g.balancer.IsImpaired(now)

@@ -92,6 +92,7 @@ func (t *socketTable) queueJobs(events []poller.Event) (isFinished bool) {
 		if c := t.connections[event.Descriptor]; c != nil {
 			if event.IsHungUp {
 				c.socket.isHungUp.Store(true)
+				c.gateway.recordDeparture(c)
 			}
 			c.requestJob()
 		}

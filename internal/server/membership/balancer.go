@@ -46,6 +46,8 @@ type Plan struct {
 	TargetURLs     []string
 	// StreamShare of the clients that cannot check a target before they leave are disconnected.
 	StreamShare float64
+	// IsShedding means that the server is late, and that its clients are finding better servers.
+	IsShedding bool
 }
 
 // Balancer decides which clients should leave one server. It does no I/O, and is safe for concurrent use.
@@ -57,6 +59,7 @@ type Balancer struct {
 
 	mutex         sync.Mutex
 	credit        int
+	departureTime time.Duration // of the last client that left; credit expires after it
 	peakDelay     time.Duration // since the last TakePeakDelay
 	sampleTime    time.Duration
 	timelyTime    time.Duration // when the delay was last below LateDelay
@@ -69,6 +72,9 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	defer b.mutex.Unlock()
 	// A process that lacks CPU misses samples, and must not move clients more slowly for that.
 	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
+	if now-b.departureTime > renewalInterval {
+		b.credit = 0
+	}
 	delay := min(sample.Delay, MaxDelay)
 	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
 	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
@@ -92,16 +98,17 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 		// All clients are asked at twice LateDelay, which leaves them half of the 2 s of a push to resume.
 		share := min(1, math.Pow(float64(delay-LateDelay)/float64(LateDelay), 2)*float64(elapsed)/float64(SampleInterval))
 		moveCount = max(1, share*float64(sample.ConnectionCount))
-		if b.credit > 0 || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
+		plan.IsShedding = b.departureTime != 0 && now-b.departureTime <= renewalInterval
+		if plan.IsShedding || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
 			plan.StreamShare = share
 		}
 	}
 	if len(targets) == 0 || moveCount <= 0 {
-		b.credit = 0
 		return Plan{Delay: plan.Delay, IsAvoided: plan.IsAvoided}
 	}
-	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), 1+b.credit), ListURLs(targets)
-	b.credit -= plan.MoveCount - 1
+	sampleCount := int(elapsed / SampleInterval)
+	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), sampleCount+b.credit), ListURLs(targets)
+	b.credit -= max(0, plan.MoveCount-sampleCount)
 	return plan
 }
 
@@ -120,7 +127,7 @@ func (b *Balancer) getMeanCount(ownCount int, available []Lease) float64 {
 func (b *Balancer) RecordDeparture(now time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.credit += creditPerDeparture
+	b.credit, b.departureTime = b.credit+creditPerDeparture, now
 	if b.timelyTime < b.sampleTime { // without its clients, a slow server seems to keep up
 		b.impairedUntil = now + leaseRetention
 	}

@@ -66,7 +66,7 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 }
 
 func TestMissedSamplesDoNotLowerTheRateOfMoves(t *testing.T) {
-	b, view, sample := &Balancer{credit: 1000}, &View{Leases: []Lease{{}}}, Sample{Delay: 600 * time.Millisecond, ConnectionCount: 1000}
+	b, view, sample := &Balancer{credit: 1000, departureTime: time.Second}, &View{Leases: []Lease{{}}}, Sample{Delay: 600 * time.Millisecond, ConnectionCount: 1000}
 	require.InDelta(t, 40, b.Plan(time.Second, sample, view).MoveCount, 1)
 	require.InDelta(t, 400, b.Plan(time.Second+10*SampleInterval, sample, view).MoveCount, 1)
 }
@@ -92,7 +92,7 @@ func TestExcessIsRelativeToTheServersThatCanTakeClients(t *testing.T) {
 		"impaired peer":    {2000, Lease{URL: "b", IsImpaired: true}, false, 0},
 		"one URL for both": {2000, Lease{URL: "a"}, false, 0},
 	} {
-		plan := (&Balancer{URL: "a", credit: 1000}).Plan(time.Second, Sample{ConnectionCount: test.ownCount}, &View{Leases: []Lease{test.peer}})
+		plan := (&Balancer{URL: "a", credit: 1000, departureTime: time.Second}).Plan(time.Second, Sample{ConnectionCount: test.ownCount}, &View{Leases: []Lease{test.peer}})
 		require.Equal(t, test.isFull, plan.IsAvoided, name)
 		require.Equal(t, test.expectedMoveCount, plan.MoveCount, name)
 	}

@@ -376,7 +376,9 @@ export class Connection {
     } catch {
       return; // without a token, the client would lose a working connection
     }
-    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced: this.#servers.hasSingleUrl };
+    const mayBeBalanced = this.#servers.hasSingleUrl;
+    const isUrgent = mayBeBalanced && attempt.maxTargetDelayMs !== undefined;
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, isUrgent };
     const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
     if (!successor || this.#attempt !== attempt) return successor?.close();
     this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);
