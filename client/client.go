@@ -80,6 +80,7 @@ type Client struct {
 	connectionError error       // why there is no connection
 	identity        *identity   // of the newest token, and so of connection; nil before the first
 	clock           leaseClock
+	activity        activity
 	callbacks       callbackQueue
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
@@ -110,6 +111,7 @@ func New(options Options) (*Client, error) {
 		requests:        map[uint64]*request{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.startActivity()
 	go c.maintainConnection()
 	return c, nil
 }

@@ -79,7 +79,7 @@ func (c *connection) close(cause error) {
 	case isFrameError:
 	case errors.Is(cause, ErrProtocolViolation):
 		status = ws.StatusProtocolError
-	case errors.Is(cause, ErrClosed):
+	case errors.Is(cause, ErrClosed) || errors.Is(cause, ErrPaused):
 		status = ws.StatusNormalClosure
 	default:
 		status = ws.StatusGoingAway

@@ -241,3 +241,23 @@ func TestClientDialsASingleURLAgainAtOnceAfterABadAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestPausedClientHasNoSocketAndSendsItsRequestsOnceItResumes(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		first, getLastKind := m.servers[testURLs[0]], m.subscribeWithResult()
+		m.client.Pause()
+		m.client.Pause()
+		go func() { _, _ = m.client.Mutate(context.Background(), "loads:claim", nil) }()
+		m.advanceTime(time.Hour)
+		require.Equal(t, []error{ErrPaused}, m.disconnects)
+		require.Equal(t, Stale, getLastKind())
+		require.Empty(t, first.sockets)
+		m.client.Resume()
+		m.client.Resume()
+		m.advanceTime(time.Millisecond)
+		require.Equal(t, "subscribe subscribe mutation", m.listRequestTypes(testURLs[0]))
+		require.Equal(t, 2, first.dialCount)
+		m.client.Pause()
+	})
+}

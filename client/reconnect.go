@@ -33,6 +33,7 @@ func (c *Client) maintainConnection() {
 	var successor *dialedSocket
 	var targetURLs []string
 	for failureCount := 0; c.lifetime.Err() == nil; failureCount++ {
+		ctx := c.waitForActivity()
 		race := dialRace{
 			listCandidates: func() []server { return c.servers.listCandidates(last, targetURLs, max(0, failureCount-1)) },
 			isAcceptable: func(dialed *dialedSocket) bool {
@@ -41,12 +42,12 @@ func (c *Client) maintainConnection() {
 			acceptsAny:    true,
 			mayBeBalanced: c.servers.hasSingleURL() && failureCount <= 1, // later attempts would only add to an outage
 		}
-		dialed, token, err := c.prepareConnection(successor, race)
+		dialed, token, err := c.prepareConnection(ctx, successor, race)
 		successor = nil
 		reported := race.listCandidates()[0]
 		if err == nil {
 			startTime := time.Now()
-			closed := c.runConnection(dialed, token)
+			closed := c.runConnection(ctx, dialed, token)
 			last, reported, successor, targetURLs, err = dialed.server, dialed.server, closed.successor, closed.targetURLs, closed.closeCause
 			if time.Since(startTime) >= stableConnectionAge {
 				failureCount = 0
@@ -55,6 +56,9 @@ func (c *Client) maintainConnection() {
 		if c.lifetime.Err() != nil {
 			break
 		}
+		if ctx.Err() != nil {
+			err = ErrPaused
+		}
 		c.mutex.Lock()
 		c.connectionError = err
 		c.mutex.Unlock()
@@ -62,8 +66,12 @@ func (c *Client) maintainConnection() {
 		if successor == nil {
 			select {
 			case <-time.After(getBackoff(failureCount)):
-			case <-c.lifetime.Done():
+			case <-ctx.Done():
 			}
+		}
+		if ctx.Err() != nil { // the next attempt is like the first
+			successor.discard()
+			last, successor, targetURLs, failureCount = server{}, nil, nil, -1
 		}
 	}
 	successor.discard()
@@ -84,8 +92,11 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 }
 
 // prepareConnection dials, unless successor is open already.
-func (c *Client) prepareConnection(successor *dialedSocket, race dialRace) (dialed *dialedSocket, token string, err error) {
-	if token, err = c.fetchToken(); err != nil {
+func (c *Client) prepareConnection(ctx context.Context, successor *dialedSocket, race dialRace) (dialed *dialedSocket, token string, err error) {
+	if err = ctx.Err(); err == nil {
+		token, err = c.fetchToken()
+	}
+	if err != nil {
 		successor.discard()
 		return nil, "", err
 	}
@@ -95,17 +106,17 @@ func (c *Client) prepareConnection(successor *dialedSocket, race dialRace) (dial
 	if successor != nil {
 		return successor, token, nil
 	}
-	dialed, err = c.runRace(c.lifetime, race)
+	dialed, err = c.runRace(ctx, race)
 	return dialed, token, err
 }
 
 // runConnection serves one connection, and returns it once it is closed and no longer changes.
-func (c *Client) runConnection(dialed *dialedSocket, token string) *connection {
+func (c *Client) runConnection(ctx context.Context, dialed *dialedSocket, token string) *connection {
 	current := &connection{
 		client: c, socket: dialed.socket, server: dialed.server, lastPingTime: time.Now(),
 		isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()},
 	}
-	current.lifetime, current.cancel = context.WithCancel(c.lifetime)
+	current.lifetime, current.cancel = context.WithCancel(ctx)
 	c.setHomeRules(dialed.hello.Homes)
 	c.attachConnection(current, token)
 	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), current), ws.StateClientSide, maxResponseBytes, current)
@@ -116,7 +127,7 @@ func (c *Client) runConnection(dialed *dialedSocket, token string) *connection {
 func (c *Client) attachConnection(current *connection, token string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.lifetime.Err() != nil {
+	if current.lifetime.Err() != nil { // by Close or Pause
 		current.close(ErrClosed)
 		return
 	}
