@@ -75,7 +75,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &connection{gateway: g, lease: granted, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
-	c.acceptsParts = request.URL.Query().Get("parts") == "true"
+	c.partWriter = newPartWriter(request.URL.Query())
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)
 		return
@@ -305,6 +305,7 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 		c.queueFlushAndUnlock(promptly)
 		return
 	}
+	c.hasLargeOrderedReply = c.hasLargeOrderedReply || getPayloadBytes(&response) > maxPartBytes
 	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Timestamp == 0)
 	c.advanceSequenceAndUnlock(*request.Sequence)
 }

@@ -4,7 +4,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -68,7 +70,7 @@ func TestListenerAcceptsOnlyWithAFreeDescriptor(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer inner.Close()
-	listener := &socketListener{Listener: inner, semaphore: make(chan struct{}, 1), idle: new(idleSockets), closed: make(chan struct{})}
+	listener := &socketListener{isDeferred: new(atomic.Bool), Listener: inner, semaphore: make(chan struct{}, 1), idle: new(idleSockets), closed: make(chan struct{})}
 	for range 3 {
 		conn, err := net.Dial("tcp", inner.Addr().String())
 		require.NoError(t, err)
@@ -86,4 +88,15 @@ func TestListenerAcceptsOnlyWithAFreeDescriptor(t *testing.T) {
 	close(listener.closed) // inner stays open, with the third connection in its queue
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestDeferredListenerAcceptsOnlyOnceThatEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &socketListener{isDeferred: new(atomic.Bool), semaphore: make(chan struct{}, 1)}
+		l.isDeferred.Store(true)
+		time.AfterFunc(time.Second, func() { l.isDeferred.Store(false) })
+		startTime := time.Now()
+		require.True(t, l.acquireDescriptor())
+		require.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	})
 }

@@ -31,6 +31,7 @@ const (
 
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
+	partWriter
 	lines *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
 	// orderedBytes of lines end with a response that no update may overtake. takenBytes precede lines in its memory.
 	orderedBytes, takenBytes int
@@ -51,7 +52,6 @@ type output struct {
 	lastAcceptTime time.Duration
 
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
-	acceptsParts  bool    // see writeLeadingParts
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
 	isBehind      bool    // the last write left a backlog or dirty subscriptions
 	hasRemainder  bool    // there is output that the connection's job must write
@@ -98,6 +98,9 @@ func (c *connection) trimOutputCharge() {
 	if !c.isBlocked {
 		c.backlogBytes = 0
 	}
+	if c.download != nil {
+		c.backlogBytes = max(c.backlogBytes, c.downloadBytes)
+	}
 	byteCount := c.backlogBytes
 	if c.lines != nil {
 		byteCount += outputCopyCount * len(*c.lines)
@@ -110,7 +113,7 @@ func (c *connection) discardOutput() {
 	for c.firstDirty != nil {
 		c.takeDirty()
 	}
-	c.lines, c.controlFrames = nil, nil
+	c.lines, c.controlFrames, c.download = nil, nil, nil
 	c.memory.Release(&c.outputCharge)
 }
 
@@ -244,11 +247,40 @@ func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
 		c.enforceExpiry()
 	}
+	if c.download == nil {
+		c.writeMessage()
+	} else {
+		err := c.continueDownload()
+		c.hasRemainder, c.lastWriteTime = !c.isClosing, c.gateway.getTime()
+		c.finishWrite(err, maxBatchBytes)
+	}
+	c.isBehind = c.isBlocked || c.firstDirty != nil
+	c.trimOutputCharge()
+	if c.isClosing && !c.isBlocked {
+		c.socket.endOutput() // RFC 6455 has the server close TCP first, and a browser waits for that
+	}
+}
+
+// finishWrite follows a write of up to byteCount bytes.
+func (c *connection) finishWrite(err error, byteCount int) {
+	if err != nil {
+		c.abort("closed")
+	}
+	if c.isBlocked = c.socket.hasBacklog(); c.isBlocked {
+		c.blockTime, c.backlogBytes = c.gateway.getTime(), byteCount
+	}
+	c.gateway.metrics.writes.Inc()
+}
+
+func (c *connection) writeMessage() {
 	buffer := c.takeLines()
+	linesEnd := len(*buffer)
 	c.hasRemainder = false
 	if !c.isClosing {
 		*buffer = c.appendUpdates(*buffer)
 	}
+	buffer = c.splitDownload(buffer, linesEnd)
+	defer putBuffer(buffer)
 	messageBytes := len(*buffer)
 	*buffer = append(*buffer, c.controlFrames...)
 	c.controlFrames = nil
@@ -259,23 +291,12 @@ func (c *connection) writeBatch() {
 		c.lastWriteTime = c.gateway.getTime()
 	}
 	if byteCount := len(*buffer) - start; byteCount > 0 {
+		lastFrames := (*buffer)[messageBytes-len(lastPart)+start:]
 		if err == nil {
-			_, err = c.stream.Write((*buffer)[messageBytes-len(lastPart)+start:])
+			_, err = c.stream.Write(lastFrames)
 		}
-		if err != nil {
-			c.abort("closed")
-		}
-		if c.isBlocked = c.socket.hasBacklog(); c.isBlocked {
-			c.blockTime, c.backlogBytes = c.gateway.getTime(), byteCount
-		}
-		c.gateway.metrics.writes.Inc()
-		c.gateway.metrics.writtenBytes.Add(float64(byteCount))
-	}
-	c.isBehind = c.isBlocked || c.firstDirty != nil
-	putBuffer(buffer)
-	c.trimOutputCharge()
-	if c.isClosing && !c.isBlocked {
-		c.socket.endOutput() // RFC 6455 has the server close TCP first, and a browser waits for that
+		c.finishWrite(err, byteCount)
+		c.gateway.metrics.writtenBytes.Add(float64(len(lastFrames)))
 	}
 }
 

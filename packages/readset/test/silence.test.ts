@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connectToMock } from "./support/mock-server";
+import { deflateRawSync } from "node:zlib";
+import { connectToMock, makeReplyLine } from "./support/mock-server";
 import { Simulation } from "./support/simulation";
+import { waitUntil } from "./support/wait";
 
 const listUrls = (count: number) => Array.from({ length: count }, (_, index) => `http://server-${index}.invalid`);
 
@@ -83,6 +85,23 @@ test("the parts of a message are joined", async (t) => {
   connection.socket.send(Buffer.from("\ufeff"));
   connection.socket.send('z"}');
   assert.equal((await subscription.waitForTimestamp(2)).value, "é\ufeffz");
+});
+
+test("a reply overtakes the compressed parts of a result", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const [subscription, claim] = [client.subscribe("m:q", {}), client.mutate("m:claim")];
+  const lines = await connection.receiveMany(2);
+  const [id, claimId] = ["subscribe", "mutation"].map((name) => lines.find(({ type }) => type === name)!.id);
+  const start = `{"type":"result","id":${id},"timestamp":2,"value":"${"é".repeat(5000)}`;
+  connection.socket.send(Buffer.concat([Buffer.of(1), deflateRawSync(start)]));
+  connection.socket.send(`\x1e${JSON.stringify(makeReplyLine(claimId, 3))}\n`);
+  assert.deepEqual([(await claim).timestamp, subscription.getState().value], [3, undefined]);
+  connection.socket.send('z"}\n');
+  assert.equal((await subscription.waitForTimestamp(2)).value, `${"é".repeat(5000)}z`);
+
+  connection.socket.send(Buffer.of(1, 0xff));
+  connection.socket.send("\n");
+  assert.match(String(await waitUntil(() => client.getConnectionState().error)), /protocol violation/);
 });
 
 test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {

@@ -1,3 +1,4 @@
+import { inflateSync } from "fflate";
 import { WebSocket } from "isows";
 import { toError } from "./errors.js";
 import { decodeUtf8, throwIfAborted } from "./platform.js";
@@ -6,6 +7,9 @@ import type { Server } from "./servers.js";
 
 const NORMAL_CLOSURE = 1000;
 const CLOSE_TIMEOUT_MS = 1000;
+/** See "Large messages" in docs/protocol.md. */
+const DEFLATE_MARKER = 0x01;
+const OVERTAKING_MARKER = "\x1e";
 
 /** A WebSocket whose hello has arrived. It keeps what the server sends until `listen` is called. */
 export class DialedSocket {
@@ -13,15 +17,15 @@ export class DialedSocket {
 
   readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
   readonly #messages: string[] = [];
-  /** The parts of an incomplete message. */
-  readonly #parts: string[] = [];
+  /** The parts of an incomplete message. A damaged part makes that message a protocol violation. */
+  readonly #parts: (string | undefined)[] = [];
 
   private constructor(
     readonly server: Server,
     maxStalenessMs: number,
   ) {
     this.#socket = new WebSocket(
-      `${getSyncUrl(server).replace(/^http/, "ws")}?parts=true&maxStalenessMs=${maxStalenessMs}`,
+      `${getSyncUrl(server).replace(/^http/, "ws")}?parts=true&deflate=true&overtaking=true&maxStalenessMs=${maxStalenessMs}`,
     );
     this.#socket.binaryType = "arraybuffer";
   }
@@ -70,9 +74,15 @@ export class DialedSocket {
 
   #setMessageHandler(onMessage: (data: string) => void, onPart?: () => void): void {
     this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      if (typeof data === "string") return onMessage(this.#parts.splice(0).join("") + data);
-      this.#parts.push(decodeUtf8(new Uint8Array(data)));
-      onPart?.();
+      if (typeof data !== "string") {
+        this.#parts.push(decodePart(new Uint8Array(data)));
+        onPart?.();
+      } else if (data.startsWith(OVERTAKING_MARKER)) {
+        onMessage(data.slice(1));
+      } else {
+        const parts = this.#parts.splice(0);
+        onMessage(parts.includes(undefined) ? "a part of a message is damaged" : parts.join("") + data);
+      }
     };
   }
 
@@ -91,6 +101,14 @@ export class DialedSocket {
         }
       });
     });
+  }
+}
+
+function decodePart(bytes: Uint8Array): string | undefined {
+  try {
+    return decodeUtf8(bytes[0] === DEFLATE_MARKER ? inflateSync(bytes.subarray(1)) : bytes);
+  } catch {
+    return undefined;
   }
 }
 
