@@ -23,7 +23,7 @@ after(() => cluster.stop());
 
 test("every example in the manual is code that these tests run", async () => {
   const collapseSpace = (text: string) => text.replace(/\s+/g, " ").trim();
-  const files = ["examples.test.ts", "api.ts", "app/tasks.ts", "page/main.tsx", "page/offline.tsx"];
+  const files = ["examples.test.ts", "api.ts", "app/tasks.ts", "page/main.tsx", "page/offline.tsx", "page/board.tsx"];
   const code = collapseSpace(String(await Promise.all(files.map((file) => readFile(join(TEST_DIRECTORY, file))))));
   const manual = await readFile(join(REPOSITORY, "docs/typescript-client.md"), "utf8");
   const examples = [...manual.matchAll(/^```tsx?\n(.*?)^```/gms)].map((match) => collapseSpace(match[1]!));

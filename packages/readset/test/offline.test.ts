@@ -14,10 +14,10 @@ import { waitUntil } from "./support/wait";
 let cluster: Cluster, browser: Browser;
 
 /** Returns a browser profile whose tabs append to the log `t.name`, and which starts offline. */
-async function startProfile(t: TestContext, host = "127.0.0.1") {
+async function startProfile(t: TestContext, host = "127.0.0.1", pageFile = "offline.tsx") {
   const [proxy, pageUrl, context] = [
     await startProxy(cluster.urls[0]!),
-    await servePage(t, "offline.tsx"),
+    await servePage(t, pageFile),
     await browser.newContext(),
   ];
   const problems: unknown[] = [];
@@ -47,6 +47,19 @@ async function appendEntries(tab: Page, ...entries: number[]): Promise<void> {
 async function waitForStored(tab: Page, ...entries: number[]): Promise<void> {
   const expected = String(entries.map((entry) => `${entry} is not saved yet`));
   await waitUntil(async () => String(await tab.locator("p").allInnerTexts()) === expected);
+}
+
+async function readStoredResults(tab: Page): Promise<string> {
+  await waitUntil(() =>
+    tab.evaluate(async () => (await indexedDB.databases()).some(({ name }) => name === "readset-results")),
+  );
+  const opening = await tab.evaluateHandle(() => indexedDB.open("readset-results"));
+  await waitUntil(() => opening.evaluate(({ readyState }) => readyState === "done"));
+  const reading = await opening.evaluateHandle(({ result }) =>
+    result.transaction("mutations").objectStore("mutations").getAll(),
+  );
+  await waitUntil(() => reading.evaluate(({ readyState }) => readyState === "done"));
+  return reading.evaluate(({ result }) => result.join());
 }
 
 describe("offline mutations in a browser", NEEDS_BROWSER, () => {
@@ -131,6 +144,66 @@ describe("offline mutations in a browser", NEEDS_BROWSER, () => {
     proxy.setDown(false);
     await openTab({ token });
     await waitUntil(async () => String(await readLog()) === "1,2");
+  });
+
+  test("an offline reload shows the last board as stale, a claim runs once, and the next user sees neither", async (t) => {
+    const { proxy, openTab } = await startProfile(t, "127.0.0.1", "board.tsx");
+    const writer = createClient(t, cluster);
+    const signIn = (user: string) => ({ user, token: cluster.signToken(user) });
+    const waitForBoard = (tab: Page, className: string, text: string) =>
+      tab
+        .locator(`p[class="${className}"]`)
+        .filter({ hasText: new RegExp(`^${text}$`) })
+        .waitFor({ state: "attached" });
+    await writer.mutate(api.tasks.put, { id: "L1", list: "board", rank: 1 });
+    proxy.setDown(false);
+    let tab = await openTab(signIn("ada"));
+    await waitForBoard(tab, "", "L1");
+    await writer.mutate(api.tasks.put, { id: "L2", list: "board", rank: 2 });
+    await waitForBoard(tab, "", "L1, L2");
+    proxy.setDown(true);
+    await waitUntil(async () => (await readStoredResults(tab)).includes("L2"));
+    await writer.mutate(api.tasks.put, { id: "L3", list: "board", rank: 3 });
+    await tab.reload();
+    await waitForBoard(tab, "stale", "L1, L2");
+    await tab.getByText("Claim").click();
+    await tab.getByText("1 stored").waitFor();
+    await tab.reload();
+    await tab.getByText("1 stored").waitFor();
+    await waitForBoard(tab, "stale", "L1, L2");
+    await tab.close();
+
+    tab = await openTab(signIn("ben"));
+    await waitUntil(async () => (await readStoredResults(tab)) === "");
+    assert.equal(await tab.locator("#root").textContent(), "Claim0 stored");
+    await tab.close();
+
+    tab = await openTab(signIn("ada"));
+    await tab.getByText("1 stored").waitFor();
+    proxy.setDown(false);
+    await waitForBoard(tab, "", "L1, L2, L3");
+    await tab.getByText("0 stored").waitFor();
+    assert.deepEqual((await writer.query(api.logs.read, { id: "claims" })).value, [1]);
+  });
+
+  test("keepPreviousValue never renders an empty list between two arguments", async (t) => {
+    const { proxy, openTab } = await startProfile(t, "127.0.0.1", "board.tsx");
+    for (const list of ["a", "abc"]) await createClient(t, cluster).mutate(api.tasks.put, { id: list, list, rank: 1 });
+    proxy.setDown(false);
+    const tab = await openTab({ user: "ada", token: cluster.signToken("ada") });
+    await tab.getByRole("textbox").fill("a");
+    await tab.locator('p[class=""]').getByText(/^a$/).waitFor();
+    const shown: string[] = [];
+    tab.on("console", (message) => message.text().startsWith("shown") && shown.push(message.text()));
+    proxy.setDown(true);
+    await tab.getByRole("textbox").pressSequentially("bc");
+    await tab.locator("p.stale").getByText(/^a$/).waitFor();
+    proxy.setDown(false);
+    await waitUntil(() => shown.includes("shown: abc"));
+    assert.deepEqual(
+      shown.filter((text) => text !== "shown: a"),
+      ["shown: abc"],
+    );
   });
 
   test("those that were in flight at a reload are not repeated", async (t) => {

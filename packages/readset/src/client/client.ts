@@ -20,8 +20,9 @@ import { throwIfAborted } from "./platform.js";
 import { checkRequestId, copyCalls, createRequestId, type Call } from "./protocol.js";
 import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
+import { ResultStore, type PersistOptions } from "./result-store.js";
 import { ServerList } from "./servers.js";
-import { createDefaultStorage, type MutationStorage } from "./storage.js";
+import { createDefaultStorage, getResultStorage, type MutationStorage } from "./storage.js";
 import { Tab } from "./tab.js";
 import type { GetToken } from "./token.js";
 import {
@@ -37,10 +38,11 @@ import {
   type QueryState,
   type Reply,
   type ResultOf,
+  type SubscribeOptions,
   type Subscription,
   type WithArgs,
 } from "./types.js";
-import { isShallowEqual } from "./view.js";
+import { isShallowEqual, Observer } from "./view.js";
 
 /** Bounds the queries and mutations that wait for a reply or a connection. */
 const MAX_PENDING_REQUEST_COUNT = 10_000;
@@ -74,6 +76,11 @@ export interface ClientOptions {
   getToken?: GetToken;
   /** Holds pending mutations across restarts. `null` keeps them in memory. Default: IndexedDB in browsers, else null. */
   storage?: MutationStorage | null;
+  /**
+   * Also keeps the last result of each subscription in `storage`, for this user alone. After a restart a subscription
+   * shows that result as stale until the server answers. Default: false.
+   */
+  persistQueries?: boolean | PersistOptions;
   /** Receives the outcome of each mutation that was restored from `storage`. Default: logs failures to the console. */
   onRestoredOutcome?: (mutation: PendingMutation, outcome: Reply<unknown> | Error) => void;
 }
@@ -97,8 +104,11 @@ export class ReadsetClient {
   readonly #queries: QueryRunner;
   readonly #mutations: MutationQueue;
   readonly #tab: Tab;
+  readonly #results: ResultStore | undefined;
+  /** The last subscription with `keepPreviousValue: true`, by its kind and functions. */
+  readonly #lastObservers = new Map<string, unknown>();
   readonly #storesMutations: boolean;
-  readonly #paginators = new Set<{ reset(): void; close(): void }>();
+  readonly #paginators = new Set<{ reset(): void; dropPreviousValue(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
   /** Has a controller for each action in progress, which `close` aborts. */
@@ -111,7 +121,13 @@ export class ReadsetClient {
   #lastId = 0;
 
   constructor(options: ClientOptions) {
-    const { user, getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
+    const {
+      user,
+      getToken,
+      storage = createDefaultStorage(),
+      onRestoredOutcome = logFailure,
+      persistQueries,
+    } = options;
     if (typeof options.urls !== "string" && !Array.isArray(options.urls)) {
       throw new TypeError('expected options such as { urls: "http://127.0.0.1:7411" }');
     }
@@ -123,6 +139,12 @@ export class ReadsetClient {
     const reportStorageError = (storageError: Error | undefined) => this.#updateState({ storageError });
     const clusterStorage = storage === null ? undefined : new ClusterStorage(storage, serverHashes, reportStorageError);
     this.#storesMutations = clusterStorage !== undefined && !clusterStorage.unlockedItems;
+    if (persistQueries && options.storage === null) throw new TypeError("persistQueries needs a storage, got null");
+    if (persistQueries && storage) {
+      const limits = persistQueries === true ? {} : persistQueries;
+      this.#results = new ResultStore(getResultStorage(storage), serverHashes, limits, reportStorageError);
+      checkNamedUser(this.#identity);
+    }
     this.#connection = new Connection(servers, maxStalenessMs, this.#identity.getToken, {
       handleIdentity: (key) => this.#handleIdentity(key),
       handleConnect: () => {
@@ -146,7 +168,7 @@ export class ReadsetClient {
       },
     });
     const allocateId = () => ++this.#lastId;
-    this.#registry = new SubscriptionRegistry(this.#connection, allocateId);
+    this.#registry = new SubscriptionRegistry(this.#connection, allocateId, this.#results);
     this.#queries = new QueryRunner(this.#connection);
     this.#mutations = new MutationQueue(this.#connection, clusterStorage, allocateId, {
       handleChange: () => this.#handlePendingChange(),
@@ -154,12 +176,17 @@ export class ReadsetClient {
     });
     const { url } = this.#connection;
     this.#state = { status: "connecting", url, error: undefined, pendingMutationCount: 0, storageError: undefined };
+    // A module that also runs on a server, to render the page there, must not throw.
+    if (persistQueries && !storage)
+      reportStorageError(new Error("persistQueries needs the option storage in this runtime"));
+    this.#results?.setUser(this.#identity.key);
     this.#tab = new Tab(serverHashes.join(), {
       handleUserChange: (userKey) => this.#handleTabUserChange(userKey),
       handlePageShow: () => {
         this.#connection.restart(new Error("the page has returned from the back/forward cache"));
         this.#mutations.handlePageShow();
       },
+      handlePageHide: () => this.#results?.flush(),
     });
     if (user !== undefined) this.#tab.recordUser(this.#identity.key!);
     this.#selectRequests();
@@ -170,45 +197,55 @@ export class ReadsetClient {
     query: Query,
     args: ArgsOf<Query>,
     listener: (state: QueryState<ResultOf<Query>>) => void = () => undefined,
+    options: SubscribeOptions = {},
   ): Subscription<QueryState<ResultOf<Query>>> {
-    return this.#registry.subscribe([this.#createCall(query, args)], ([value]) => value as ResultOf<Query>, listener);
+    const call = this.#createCall(query, args);
+    return this.#openObserver(`query ${call.function}`, options, () =>
+      this.#registry.subscribe([call], ([value]) => value as ResultOf<Query>, listener),
+    );
   }
 
   /** Subscribes to queries that always move to one label together. The value has a field for each. */
   subscribeGroup<References extends Record<string, QueryReference>>(
     queries: GroupQueries<References>,
     listener: (state: QueryState<GroupResult<References>>) => void = () => undefined,
+    options: SubscribeOptions = {},
   ): Subscription<QueryState<GroupResult<References>>> {
     const members = Object.entries<readonly [QueryReference, unknown]>(queries);
-    return this.#registry.subscribe(
-      members.map(([, [query, args]]) => this.#createCall(query, args)),
-      (values) => Object.fromEntries(members.map(([name], index) => [name, values[index]])) as GroupResult<References>,
-      listener,
-    );
+    const calls = members.map(([, [query, args]]) => this.#createCall(query, args));
+    const select = (values: readonly unknown[]) =>
+      Object.fromEntries(members.map(([name], index) => [name, values[index]])) as GroupResult<References>;
+    const shape = `group ${JSON.stringify(select(calls.map((call) => call.function)))}`;
+    return this.#openObserver(shape, options, () => this.#registry.subscribe(calls, select, listener));
   }
 
   /** Subscribes to a list that grows with `loadMore`. Its pages join with no gap or duplicate. */
   subscribePaginated<Query extends PaginatedQueryReference>(
     query: Query,
     args: PaginatedArgsOf<Query>,
-    options: { initialNumItems: number },
+    options: { initialNumItems: number } & SubscribeOptions,
     listener: (state: PaginatedState<ItemOf<Query>>) => void = () => undefined,
   ): PaginatedSubscription<ItemOf<Query>> {
     const call = copyCalls(this.#createCall(query, args));
-    const paginator: Paginator<ItemOf<Query>> = new Paginator(
-      {
-        subscribePages: (pages, onChange, resumeTimestamp) =>
-          this.#registry.subscribe(
-            pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
-            (values) => values as PaginationResult<ItemOf<Query>>[],
-            onChange,
-            resumeTimestamp,
-          ),
-        freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),
-      },
-      options.initialNumItems,
-      listener,
-      () => this.#paginators.delete(paginator),
+    const paginator: Paginator<ItemOf<Query>> = this.#openObserver(
+      `pages ${call.function}`,
+      options,
+      () =>
+        new Paginator(
+          {
+            subscribePages: (pages, onChange, resumeTimestamp) =>
+              this.#registry.subscribe(
+                pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
+                (values) => values as PaginationResult<ItemOf<Query>>[],
+                onChange,
+                resumeTimestamp,
+              ),
+            freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),
+          },
+          options.initialNumItems,
+          listener,
+          () => this.#paginators.delete(paginator),
+        ),
     );
     this.#paginators.add(paginator);
     return paginator;
@@ -317,6 +354,7 @@ export class ReadsetClient {
   setAuth(auth: Auth | GetToken | undefined): void {
     this.#checkOpen();
     const identity = createIdentity(auth);
+    if (this.#results) checkNamedUser(identity);
     this.#tab.recordUser(identity.key ?? "");
     this.#replaceIdentity(identity);
   }
@@ -399,12 +437,35 @@ export class ReadsetClient {
   #startIdentity(identity: Identity): void {
     this.#identity = identity;
     this.#handlePendingChange();
+    this.#results?.setUser(identity === OUTDATED_IDENTITY ? undefined : identity.key);
+    this.#lastObservers.clear();
+    for (const paginator of this.#paginators) paginator.dropPreviousValue();
     this.#registry.clearResults();
   }
 
   #restartSubscriptions(): void {
     for (const paginator of this.#paginators) paginator.reset();
     this.#registry.notifyObservers();
+  }
+
+  /** Applies `keepPreviousValue`. Subscriptions with one `shape` have values of one type. */
+  #openObserver<State extends { timestamp: number }, Opened extends Observer<State>>(
+    shape: string,
+    { keepPreviousValue = false }: SubscribeOptions,
+    open: () => Opened & Observer<State>,
+  ): Opened {
+    if (typeof keepPreviousValue !== "boolean" && !(keepPreviousValue instanceof Observer)) {
+      throw new TypeError(`keepPreviousValue must be a boolean or a subscription, got ${typeof keepPreviousValue}`);
+    }
+    const observer = open();
+    observer.shape = shape;
+    if (keepPreviousValue === true) {
+      observer.keepValueOf(this.#lastObservers.get(shape) as Observer<State> | undefined);
+      this.#lastObservers.set(shape, observer);
+    } else if (keepPreviousValue && !keepPreviousValue.isClosed && keepPreviousValue.shape === shape) {
+      observer.keepValueOf(keepPreviousValue as Observer<State>); // a closed one may have a previous user's value
+    }
+    return observer;
   }
 
   #checkOpen(): void {
@@ -449,6 +510,11 @@ export class ReadsetClient {
     this.#state = state;
     for (const listener of this.#stateListeners) callIsolated(() => listener(this.#state));
   }
+}
+
+function checkNamedUser({ isNamed }: Identity): void {
+  if (isNamed) return;
+  throw new TypeError('persistQueries needs { user, getToken }, with the "sub" claim of the tokens as user');
 }
 
 function throwOutdatedUserError(): never {

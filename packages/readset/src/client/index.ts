@@ -7,6 +7,7 @@ export type { ReleaseLock, TryLock } from "./locks.js";
 export type { OptimisticStore } from "./optimistic.js";
 export type { ItemOf, PaginatedQueryReference, PaginatedState, PaginatedSubscription } from "./pagination.js";
 export { createRequestId } from "./protocol.js";
+export type { PersistOptions } from "./result-store.js";
 export { createSingleProcessStorage, type MutationStorage } from "./storage.js";
 export type { GetToken } from "./token.js";
 export type {
@@ -19,5 +20,6 @@ export type {
   QueryState,
   Reply,
   ResultOf,
+  SubscribeOptions,
   Subscription,
 } from "./types.js";

@@ -65,7 +65,12 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     this.#group = this.#subscribe([{ cursor: null, numItems: initialNumItems }]);
   }
 
-  getState(): PaginatedState<Item> {
+  protected toPreviousState({ results, status }: PaginatedState<Item>): PaginatedState<Item> | undefined {
+    const hasResults = status !== "LoadingFirstPage" && status !== "Failed";
+    return hasResults ? { ...FIRST_PAGE_STATE, results, isStale: true, isPreviousValue: true } : undefined;
+  }
+
+  protected getOwnState(): PaginatedState<Item> {
     const current = this.#group.getState();
     // A group that another paginator opened earlier may be at an older label than this one has shown.
     const isLoading = !this.#isGroupReady();
@@ -107,7 +112,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   }
 
   protected isLoading(): boolean {
-    return this.getState().status === "LoadingFirstPage";
+    return this.getOwnState().status === "LoadingFirstPage";
   }
 
   protected release(): void {

@@ -2,6 +2,7 @@ import type { Connection } from "./connection.js";
 import { ReadsetError } from "./errors.js";
 import type { OptimisticLayer } from "./optimistic.js";
 import { copyCalls, MAX_GROUP_SIZE, type AddressedLine, type Call } from "./protocol.js";
+import type { ResultStore } from "./result-store.js";
 import { Stream } from "./stream.js";
 import type { QueryState } from "./types.js";
 import { View, ViewObserver } from "./view.js";
@@ -30,6 +31,7 @@ export class SubscriptionRegistry {
   constructor(
     private readonly connection: Connection,
     private readonly allocateId: () => number,
+    private readonly results: ResultStore | undefined,
   ) {}
 
   /** `resumeTimestamp` is the last label of a subscription that this one replaces. */
@@ -47,6 +49,7 @@ export class SubscriptionRegistry {
     const key = JSON.stringify(calls);
     const view =
       this.#viewsByKey.get(key) ?? new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById));
+    if (!this.#viewsByKey.has(key)) this.#restoreResult(view);
     this.#viewsByKey.set(key, view);
     this.#addView(view, this.#isOffline);
     return new ViewObserver(view, view.stream.requestFreshSnapshot(resumeTimestamp), select, listener, () => {
@@ -91,6 +94,7 @@ export class SubscriptionRegistry {
     const stream = this.#streamsById.get(line.id);
     if (!stream) return;
     stream.handleLine(line, text);
+    if (line.timestamp !== undefined || stream.failure) this.results?.recordChange(stream);
     const view = this.#viewsByStream.get(stream)!;
     if (!this.connection.isLapsed) return this.#refreshViews([view]);
     view.updateState(this.#layers);
@@ -112,6 +116,7 @@ export class SubscriptionRegistry {
   /** It calls no listener, so `notifyObservers` must follow. */
   handleDisconnect(isFailure: boolean): void {
     this.#isOffline ||= isFailure;
+    this.results?.flush();
     for (const view of this.#viewsByStream.values()) {
       view.stream.handleDisconnect();
       view.updateState(this.#layers);
@@ -124,7 +129,9 @@ export class SubscriptionRegistry {
     for (const view of this.#viewsByStream.values()) {
       view.stream.clearResult();
       view.updateState(this.#layers);
+      view.observers.forEach((observer) => observer.dropPreviousValue());
     }
+    for (const view of this.#viewsByKey.values()) this.#restoreResult(view);
   }
 
   notifyObservers(views = [...this.#viewsByStream.values()]): void {
@@ -133,6 +140,7 @@ export class SubscriptionRegistry {
 
   close(): void {
     clearTimeout(this.#notificationTimer);
+    this.results?.flush();
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
@@ -160,6 +168,13 @@ export class SubscriptionRegistry {
     const views = this.#listViews(layer);
     for (const { stream } of views) stream.requestTimestamp(commitTimestamp);
     this.#refreshViews(views);
+  }
+
+  #restoreResult(view: View): void {
+    if (!this.results) return;
+    void view.stream.restoreResult(this.results.readResult(view.stream)).then((isRestored) => {
+      if (isRestored) this.#refreshViews([view]);
+    });
   }
 
   #addView(view: View, isStale: boolean): void {

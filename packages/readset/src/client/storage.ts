@@ -15,6 +15,8 @@ export interface MutationStorage {
 }
 
 const DATABASE_NAME = "readset";
+/** Results have their own transactions, which need no disk sync, and whose failure is not that of a mutation. */
+const RESULT_DATABASE_NAME = "readset-results";
 const STORE_NAME = "mutations";
 
 export function createDefaultStorage(): MutationStorage | null {
@@ -24,6 +26,11 @@ export function createDefaultStorage(): MutationStorage | null {
     return null; // the browser denies this page all storage, as in a sandboxed frame or when cookies are blocked
   }
   return typeof indexedDB === "undefined" ? null : new IndexedDbStorage();
+}
+
+/** Returns the storage of query results that goes with the `storage` of mutations. */
+export function getResultStorage(storage: MutationStorage): MutationStorage {
+  return storage instanceof IndexedDbStorage ? new IndexedDbStorage(RESULT_DATABASE_NAME, "relaxed") : storage;
 }
 
 /** Adds locks to a storage that only one process uses at a time. With a second process, a mutation could run twice. */
@@ -53,6 +60,12 @@ export class IndexedDbStorage implements MutationStorage {
   /** Deletes have a batch of their own, which also commits when the quota is used up. */
   readonly #nextBatches = new Map<"put" | "delete", { changes: Changes; committed: Promise<void> }>();
   #lastCommit: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly databaseName = DATABASE_NAME,
+    /** With relaxed durability, a power loss could drop the request id of a mutation that was sent. */
+    private readonly durability: IDBTransactionDurability = "strict",
+  ) {}
 
   getAllKeys(): Promise<string[]> {
     return this.#useDatabase((database) => database.getAllKeys(STORE_NAME) as Promise<string[]>);
@@ -94,7 +107,7 @@ export class IndexedDbStorage implements MutationStorage {
       const changes: Changes = new Map();
       const committed = this.#lastCommit.then(() => {
         this.#nextBatches.delete(kind);
-        return this.#useDatabase((database) => commitChanges(database, changes));
+        return this.#useDatabase((database) => commitChanges(database, changes, this.durability));
       });
       this.#nextBatches.set(kind, (batch = { changes, committed }));
       this.#lastCommit = committed.catch(() => undefined);
@@ -106,7 +119,7 @@ export class IndexedDbStorage implements MutationStorage {
   /** Opens the database again after a failure, since a browser may close it at any time. */
   async #useDatabase<T>(operation: (database: IDBPDatabase) => Promise<T>): Promise<T> {
     try {
-      this.#database ??= openDB(DATABASE_NAME, 1, {
+      this.#database ??= openDB(this.databaseName, 1, {
         upgrade: (database) => database.createObjectStore(STORE_NAME),
         // An open connection blocks the deletion of the database, and every later `open` waits for that.
         blocking: (_currentVersion, _blockedVersion, event) => {
@@ -122,9 +135,12 @@ export class IndexedDbStorage implements MutationStorage {
   }
 }
 
-async function commitChanges(database: IDBPDatabase, changes: Changes): Promise<void> {
-  // With relaxed durability, a power loss could drop the request id of a mutation that was sent.
-  const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+async function commitChanges(
+  database: IDBPDatabase,
+  changes: Changes,
+  durability: IDBTransactionDurability,
+): Promise<void> {
+  const transaction = database.transaction(STORE_NAME, "readwrite", { durability });
   const { store } = transaction;
   const requests = [...changes].map(([key, value]) =>
     value === undefined ? store.delete(key) : store.put(value, key),

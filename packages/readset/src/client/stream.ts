@@ -11,6 +11,12 @@ import {
   type Call,
   type ErrorBody,
 } from "./protocol.js";
+import type { StoredResult } from "./result-store.js";
+
+/** How long a `subscribe` line waits for a stored result, with whose hash it can resume. */
+const RESTORE_TIMEOUT_MS = 200;
+/** Of a restored snapshot, which no `subscribe` line has produced. */
+const RESTORED_GENERATION = -1;
 
 /** The exact answer of each of a stream's calls at one label, or the first error that one threw. */
 export type Snapshot = {
@@ -60,6 +66,10 @@ export class Stream {
   /** No event has been handled since the last `subscribe` line, so no acknowledgement is newer than that line. */
   #isGenerationCurrent = false;
   #renewal: Renewal | undefined;
+  /** Set while `subscribe` waits for a stored result. */
+  #restoreTimer: ReturnType<typeof setTimeout> | undefined;
+  /** Of the stored result of the current identity. */
+  #reading: Promise<StoredResult | undefined> | undefined;
 
   /** The stream keeps its ids in `streamsById`. */
   constructor(
@@ -97,13 +107,45 @@ export class Stream {
 
   /** Sends the `subscribe` line that is due, if any. A renewal waits for the answer to the line before it. */
   sendSubscribe(): void {
-    if (!this.connection.isConnected || this.isEnded || this.#isClosed) return;
+    if (!this.connection.isConnected || this.isEnded || this.#isClosed || this.#restoreTimer) return;
     if (!this.#isSent) {
       this.#isSent = true;
       this.#sendSubscribeLine(this.#id);
     } else if (this.#requiredGeneration > this.#generation && this.snapshot?.generation === this.#generation) {
       this.#sendRenewal(this.snapshot);
     }
+  }
+
+  /** Adopts the result of `reading` as stale, unless the server has answered first. Resolves to whether it did. */
+  async restoreResult(reading: Promise<StoredResult | undefined>): Promise<boolean> {
+    const endWait = () => {
+      clearTimeout(timer);
+      if (this.#restoreTimer === timer) this.#restoreTimer = undefined;
+      this.sendSubscribe();
+    };
+    const timer: ReturnType<typeof setTimeout> = (this.#restoreTimer = setTimeout(endWait, RESTORE_TIMEOUT_MS));
+    try {
+      const stored = await (this.#reading = reading);
+      if (this.#reading !== reading) return false;
+      const minTimestamp = Math.max(1, this.#timestamp, this.#resumeTimestamp);
+      if (!stored || stored.timestamp < minTimestamp || this.snapshot || this.failure || this.#isClosed) return false;
+      this.#setValue(stored.timestamp, parseValue(stored.valueBytes), stored.valueBytes);
+      this.snapshot = { ...this.snapshot!, generation: RESTORED_GENERATION };
+      this.markStale();
+      return true;
+    } catch {
+      return false; // the stored text is damaged, and the next result replaces it
+    } finally {
+      endWait();
+    }
+  }
+
+  /** Returns undefined after an error, which may mean that the user is no longer allowed to see the value. */
+  getResultToStore(): StoredResult | undefined {
+    const valueBytes = this.#valueBytes;
+    return valueBytes && this.snapshot?.values && !this.failure
+      ? { timestamp: this.#timestamp, valueBytes }
+      : undefined;
   }
 
   /** A stream that is not yet subscribed needs no request: its first label will be a fresh timestamp. */
@@ -124,6 +166,7 @@ export class Stream {
 
   close(): void {
     this.#isClosed = true;
+    clearTimeout(this.#restoreTimer);
     this.#cancelRenewal();
     this.#unsubscribe(this.#id);
   }
@@ -273,7 +316,12 @@ export class Stream {
       this.#cancelRenewal();
       this.#isSent = false;
     }
-    if (!error.retryable) {
+    if (isEnded && error.code === "invalid_request" && this.snapshot?.generation === RESTORED_GENERATION) {
+      // The cluster has not reached the stored label, so another has replaced the one that sent it.
+      this.clearResult();
+      this.#timestamp = this.#staleTimestamp = 0;
+      this.sendSubscribe();
+    } else if (!error.retryable) {
       this.failure = decodeError(error);
       this.isEnded = isEnded;
     } else if (isEnded) {

@@ -3,6 +3,8 @@ export interface TabListener {
   handleUserChange(userKey: string): void;
   /** The page has returned from the back/forward cache, in which it received no messages. */
   handlePageShow(): void;
+  /** The page is closing, or enters that cache. */
+  handlePageHide(): void;
 }
 
 /**
@@ -45,6 +47,7 @@ export class Tab {
 
   readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
     if (persisted) this.#cachedState = { userKey: this.#readUser() };
+    this.listener.handlePageHide();
   };
 
   readonly #checkUser = (): void => {

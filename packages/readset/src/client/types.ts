@@ -44,6 +44,16 @@ export interface QueryState<Value> {
   /** Newer commits may be missing: the connection is lost or late, or the server cannot advance this subscription. */
   readonly isStale: boolean;
   readonly isOptimistic: boolean;
+  /** Set while `keepPreviousValue` shows the value of other arguments. The state is then stale, and its timestamp is 0. */
+  readonly isPreviousValue?: true;
+}
+
+export interface SubscribeOptions {
+  /**
+   * Shows a previous value, instead of none, until the first result. It is that of the given open subscription, or with
+   * true that of the last subscription to the same query with this option. A change of user drops it.
+   */
+  keepPreviousValue?: boolean | Subscription<unknown>;
 }
 
 export interface Subscription<State> {

@@ -19,7 +19,7 @@ export function isShallowEqual<T extends object>(a: T, b: T): boolean {
 /** A stream with optimistic updates applied. Equal subscriptions share one view. */
 export class View {
   state: QueryState<readonly unknown[]> = LOADING_STATE;
-  readonly observers = new Set<{ refresh(): void; close(): void }>();
+  readonly observers = new Set<{ refresh(): void; dropPreviousValue(): void; close(): void }>();
   /** What `state` shows. */
   snapshot: Snapshot | undefined;
   /** The stream had no snapshot to pin for a mutation in flight, so the mutation's update cannot be applied. */
@@ -65,18 +65,44 @@ export class View {
 
 /** Delivers states to one listener, and to callers that wait for a timestamp. */
 export abstract class Observer<State extends { timestamp: number }> implements Subscription<State> {
-  protected isClosed = false;
+  isClosed = false;
+  /** Names the kind and the functions of the subscription. */
+  shape = "";
   #deliveredState: State | undefined;
+  /** Replaces the state until that has loaded. */
+  #previousState: State | undefined;
   readonly #waiters = new Set<() => void>();
 
   constructor(private readonly listener: (state: State) => void) {}
 
-  abstract getState(): State;
+  getState(): State {
+    const state = this.getOwnState();
+    if (!this.isLoading()) this.#previousState = undefined;
+    return this.#previousState ?? state;
+  }
+
+  /** Returns what a subscription that replaces this one shows while it loads, or undefined if this one shows no value. */
+  getStateToKeep(): State | undefined {
+    const state = this.getState();
+    return this.#previousState ?? this.toPreviousState(state);
+  }
+
+  keepValueOf(previous: Observer<State> | undefined): void {
+    this.#previousState = previous?.getStateToKeep();
+  }
+
+  /** Follows a change of the user. */
+  dropPreviousValue(): void {
+    this.#previousState = undefined;
+  }
+
+  protected abstract getOwnState(): State;
+  protected abstract toPreviousState(state: State): State | undefined;
   /** Asks the server for a label of `timestamp` or later. */
   abstract requestTimestamp(timestamp: number): void;
   /** Returns the error with which the server ended the subscription for good. */
   abstract getFinalError(): ReadsetError | undefined;
-  /** Reports whether the state has neither a value nor an error. Its timestamp is then that of an earlier state. */
+  /** Reports whether the own state has neither a value nor an error. Its timestamp is then that of an earlier state. */
   protected abstract isLoading(): boolean;
   protected abstract release(): void;
 
@@ -140,7 +166,11 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     queueMicrotask(() => this.refresh());
   }
 
-  getState(): QueryState<Value> {
+  protected toPreviousState({ value }: QueryState<Value>): QueryState<Value> | undefined {
+    return value === undefined ? undefined : { ...LOADING_STATE, value, isStale: true, isPreviousValue: true };
+  }
+
+  protected getOwnState(): QueryState<Value> {
     const state = this.#getViewState();
     if (!isShallowEqual(state, this.#viewState)) {
       const value = state.value === this.#viewState.value ? this.#state.value : state.value && this.select(state.value);
@@ -174,7 +204,7 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
   }
 
   protected isLoading(): boolean {
-    const { value, error } = this.getState();
+    const { value, error } = this.getOwnState();
     return value === undefined && error === undefined;
   }
 

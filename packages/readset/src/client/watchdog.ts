@@ -69,7 +69,13 @@ export class Watchdog {
       };
       this.#timer = setTimeout(handleTimeout, HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs);
     });
-    const race = { listCandidates: () => connection.listCandidates(), isAcceptable: ({ hello }: DialedSocket) => !hello.avoid, acceptsAny: true, isUrgent: true, mayBeBalanced: connection.listCandidates().length === 1 };
+    const race = {
+      listCandidates: () => connection.listCandidates(),
+      isAcceptable: ({ hello }: DialedSocket) => !hello.avoid,
+      acceptsAny: true,
+      isUrgent: true,
+      mayBeBalanced: connection.listCandidates().length === 1,
+    };
     const successor = await this.dialer.runRace(race, signal).catch(() => undefined);
     await pingTimeout;
     if (signal.aborted) successor?.close();

@@ -35,10 +35,11 @@ import {
   type QueryState,
   type Reply,
   type ResultOf,
+  type SubscribeOptions,
   type Subscription,
   type WithArgs,
 } from "../client/types.js";
-import { LOADING_STATE } from "../client/view.js";
+import { isShallowEqual, LOADING_STATE, type Observer } from "../client/view.js";
 
 const ClientContext = /* @__PURE__ */ createContext<ReadsetClient | undefined>(undefined);
 
@@ -51,6 +52,11 @@ const SERVER_CONNECTION_STATE: ConnectionState = {
   storageError: undefined,
 };
 const SERVER_PENDING_MUTATIONS: readonly never[] = [];
+
+export interface QueryHookOptions extends SubscribeOptions {
+  /** After a change of the arguments, keeps this hook's last value, as stale, until the first result for the new ones. */
+  keepPreviousValue?: boolean;
+}
 
 /** Gives `client` to the hooks below it. Create the client once, outside any component. */
 export function ReadsetProvider({ client, children }: { client: ReadsetClient; children?: ReactNode }): ReactNode {
@@ -76,9 +82,9 @@ export function useConnectionState(): ConnectionState {
  */
 export function useQuery<Query extends QueryReference>(
   query: Query,
-  ...[args]: WithArgs<Query, ArgsOf<Query> | "skip">
+  ...[args, options]: WithArgs<Query, ArgsOf<Query> | "skip", [options?: QueryHookOptions]>
 ): ResultOf<Query> | undefined {
-  const store = useQueryStore(query, args);
+  const store = useQueryStore(query, args, options);
   const getOutcome = () => store.getState().error ?? store.getState().value;
   const outcome = useSyncExternalStore(store.subscribe, getOutcome, getOutcome);
   if (outcome instanceof Error) throw outcome;
@@ -88,18 +94,25 @@ export function useQuery<Query extends QueryReference>(
 /** Like `useQuery`, but returns the error, label and staleness beside the value. */
 export function useQueryState<Query extends QueryReference>(
   query: Query,
-  ...[args]: WithArgs<Query, ArgsOf<Query> | "skip">
+  ...[args, options]: WithArgs<Query, ArgsOf<Query> | "skip", [options?: QueryHookOptions]>
 ): QueryState<ResultOf<Query>> {
-  return useStoreState(useQueryStore(query, args));
+  return useStoreState(useQueryStore(query, args, options));
 }
 
 /** Returns the state of queries that always move to one label together. */
 export function useQueryGroup<References extends Record<string, QueryReference>>(
   queries: GroupQueries<References> | "skip",
+  options: QueryHookOptions = {},
 ): QueryState<GroupResult<References>> {
+  const members = queries === "skip" ? [] : Object.entries<readonly [QueryReference, unknown]>(queries);
+  const functions = members.map(([name, [query]]) => [name, query]);
   return useStoreState(
-    useStore<QueryState<GroupResult<References>>>(queries, LOADING_STATE, (client, notify) =>
-      queries === "skip" ? undefined : client.subscribeGroup(queries, notify),
+    useStore<QueryState<GroupResult<References>>>(
+      functions,
+      queries,
+      options,
+      LOADING_STATE,
+      (client, notify, options) => (queries === "skip" ? undefined : client.subscribeGroup(queries, notify, options)),
     ),
   );
 }
@@ -108,12 +121,15 @@ export function useQueryGroup<References extends Record<string, QueryReference>>
 export function usePaginatedQuery<Query extends PaginatedQueryReference>(
   query: Query,
   args: PaginatedArgsOf<Query> | "skip",
-  options: { initialNumItems: number },
+  options: { initialNumItems: number } & QueryHookOptions,
 ): PaginatedState<ItemOf<Query>> & { loadMore: (numItems: number) => void } {
   const store = useStore<PaginatedState<ItemOf<Query>>, PaginatedSubscription<ItemOf<Query>>>(
-    [query, args, options],
+    query,
+    args,
+    options,
     FIRST_PAGE_STATE,
-    (client, notify) => (args === "skip" ? undefined : client.subscribePaginated(query, args, options, notify)),
+    (client, notify, subscribeOptions) =>
+      args === "skip" ? undefined : client.subscribePaginated(query, args, { ...options, ...subscribeOptions }, notify),
   );
   const state = useStoreState(store);
   const loadMore = useCallback((numItems: number) => store.getSubscription()?.loadMore(numItems), [store]);
@@ -202,44 +218,65 @@ interface Store<State, Handle> {
   getSubscription: () => Handle | undefined;
 }
 
-function createStore<State, Handle extends Subscription<State>>(
+/** Holds a hook's last subscription until that closes, which is just after the hook has opened the next. */
+type LastSubscription = { current?: Observer<never> | undefined };
+
+function createStore<State extends object, Handle extends Subscription<State>>(
   initialState: State,
+  last: LastSubscription | undefined,
   open: (notify: () => void) => Handle | undefined,
 ): Store<State, Handle> {
   let subscription: Handle | undefined;
+  let unopenedState = initialState;
   return {
     subscribe: (notify) => {
       const opened = (subscription = open(notify));
+      if (last) last.current = opened as LastSubscription["current"];
       return () => {
         subscription = undefined;
         // A component that mounts in the same commit may need the same query, and then resumes from its result.
         queueMicrotask(() => {
           opened?.close();
+          if (last && last.current === (opened as unknown)) last.current = undefined;
           // A component that is only hidden would reappear with its last output, which may be that of another user.
           notify();
         });
       };
     },
-    getState: () => subscription?.getState() ?? initialState,
+    getState: () => {
+      if (subscription) return subscription.getState();
+      const state: State = last?.current?.getStateToKeep() ?? initialState;
+      return isShallowEqual(state, unopenedState) ? unopenedState : (unopenedState = state);
+    },
     getSubscription: () => subscription,
   };
 }
 
-/** Returns one store for as long as `parameters`, which must determine what `open` does, has the same JSON. */
-function useStore<State, Handle extends Subscription<State> = Subscription<State>>(
-  parameters: unknown,
+/** Returns one store for as long as `functions`, `args` and `options`, which must determine what `open` does, have the same JSON. */
+function useStore<State extends object, Handle extends Subscription<State> = Subscription<State>>(
+  functions: unknown,
+  args: unknown,
+  options: QueryHookOptions,
   initialState: State,
-  open: (client: ReadsetClient, notify: () => void) => Handle | undefined,
+  open: (client: ReadsetClient, notify: () => void, options: SubscribeOptions) => Handle | undefined,
 ): Store<State, Handle> {
   const client = useReadset();
-  const key = stringifyCanonical(parameters);
-  // eslint-disable-next-line react-hooks/exhaustive-deps -- `key` stands for `open` and `initialState`
-  return useMemo(() => createStore(initialState, (notify) => open(client, notify)), [client, key]);
+  const [functionsKey, key] = [stringifyCanonical(functions), stringifyCanonical([args, options])];
+  // eslint-disable-next-line react-hooks/exhaustive-deps -- other functions or clients have no previous value
+  const last = useMemo<LastSubscription>(() => ({}), [client, functionsKey]);
+  return useMemo(
+    () =>
+      createStore(initialState, options.keepPreviousValue && args !== "skip" ? last : undefined, (notify) =>
+        open(client, notify, { ...options, keepPreviousValue: (options.keepPreviousValue && last.current) || false }),
+      ),
+    // eslint-disable-next-line react-hooks/exhaustive-deps -- `last` and `key` stand for the others
+    [last, key],
+  );
 }
 
-function useQueryStore<Query extends QueryReference>(query: Query, args: unknown) {
-  return useStore<QueryState<ResultOf<Query>>>([query, args], LOADING_STATE, (client, notify) =>
-    args === "skip" ? undefined : client.subscribe(query, args as ArgsOf<Query>, notify),
+function useQueryStore<Query extends QueryReference>(query: Query, args: unknown, options: QueryHookOptions = {}) {
+  return useStore<QueryState<ResultOf<Query>>>(query, args, options, LOADING_STATE, (client, notify, options) =>
+    args === "skip" ? undefined : client.subscribe(query, args as ArgsOf<Query>, notify, options),
   );
 }
 
