@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/tools/bench/indexload"
 	"github.com/readset/readset/internal/tools/bench/shapes"
 	"github.com/readset/readset/internal/tools/bench/testbed"
 	"github.com/readset/readset/internal/tools/bench/workload"
@@ -114,4 +115,13 @@ func TestShapesGiveRightResults(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, report.GetFailure())
 	require.Len(t, report.Rows, (2+4+2)*len(shapes.LanguageNames)*len(shapes.TransportNames))
+}
+
+func TestIndexWorkloadsGiveRightResults(t *testing.T) {
+	t.Parallel()
+	report, err := indexload.Run(t.Context(), indexload.Options{
+		Workloads: indexload.ListWorkloadNames(), Scale: 0.005, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.Len(t, report.Measurements, 4)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/tools/bench/indexload"
 	"github.com/readset/readset/internal/tools/bench/testbed"
 	"github.com/readset/readset/internal/tools/cli"
 )
@@ -38,13 +39,15 @@ const nodeVariable = "READSET_BENCH_NODE_COMMAND"
 // runNodeIfAsked turns the process into the readset command line, so that this one executable can
 // start a whole cluster.
 func runNodeIfAsked() {
-	if len(os.Args) > 1 && slices.Contains([]string{testbed.GoNodeCommand, testbed.StockNodeCommand}, os.Args[1]) {
+	if len(os.Args) > 1 && slices.Contains([]string{testbed.GoNodeCommand, testbed.StockNodeCommand, indexload.NodeCommand}, os.Args[1]) {
 		os.Args = os.Args[1:]
 		_ = os.Setenv(nodeVariable, os.Args[0]) // fails only for a malformed name
 	}
 	switch os.Getenv(nodeVariable) {
 	case testbed.GoNodeCommand:
 		readset.Main(testbed.NewGoApp())
+	case indexload.NodeCommand:
+		readset.Main(indexload.NewApp())
 	case testbed.StockNodeCommand:
 		cli.Main(cli.Options{})
 	default:
@@ -62,6 +65,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
 		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
-		newMatchCommand(), newOracleCommand(), newShapesCommand(), newWorkerCommand())
+		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newWorkerCommand())
 	return root
 }

@@ -25,6 +25,7 @@ const (
 	firstRunMetric     = "readset_query_first_runs_total"
 	patchMetric        = "readset_query_patches_total"
 	mismatchMetric     = "readset_query_patch_mismatches_total"
+	retryMetric        = "readset_mutation_retries_total"
 	readMetric         = "readset_storage_reads_total"
 	singleRegionMetric = "readset_kv_single_region_commits_total"
 	multiRegionMetric  = "readset_kv_multi_region_commits_total"
@@ -52,6 +53,7 @@ type Usage struct {
 	Reruns, StorageReads                    float64 // since the servers started, across restarts
 	Patches, PatchMismatches                float64 // likewise
 	SingleRegionCommits, MultiRegionCommits float64 // likewise
+	MutationRetries                         float64 // likewise
 	DistinctIntervals                       float64
 	// DiskBytes is the size of all stores, and RequestBytes that of the request records in them.
 	DiskBytes, RequestBytes float64
@@ -126,6 +128,7 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]
 		usage.Patches += state.totals[patchMetric]
 		usage.PatchMismatches += state.totals[mismatchMetric]
+		usage.MutationRetries += state.totals[retryMetric]
 		usage.StorageReads += state.totals[readMetric]
 		usage.SingleRegionCommits += state.totals[singleRegionMetric]
 		usage.MultiRegionCommits += state.totals[multiRegionMetric]
@@ -152,7 +155,7 @@ func (m *Monitor) FindBusiestServer() (url string) {
 
 func (n *node) update(values map[string]float64) {
 	hasRestarted := values[cpuMetric] < n.values[cpuMetric]
-	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, patchMetric, mismatchMetric, readMetric, singleRegionMetric, multiRegionMetric} {
+	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, patchMetric, mismatchMetric, retryMetric, readMetric, singleRegionMetric, multiRegionMetric} {
 		n.totals[counter] += values[counter]
 		if !hasRestarted {
 			n.totals[counter] -= n.values[counter]
