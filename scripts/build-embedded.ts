@@ -1,4 +1,4 @@
-// Bundles the browser code that the readset binary embeds, so that building it needs only Go: the page of
+// Bundles the browser code that the readset binary embeds, so that building it needs only Go: the pages of
 // `readset demo`, and the client that `readset init` writes. With --check, it fails if the files are out of date.
 
 import { build, type BuildOptions } from "esbuild";
@@ -12,6 +12,11 @@ const bundles: BuildOptions[] = [
     entryPoints: ["main.tsx", "style.css", "index.html"].map((name) => `examples/dispatch/web/${name}`),
     loader: { ".html": "copy" },
     outdir: "internal/tools/demo/static",
+  },
+  {
+    entryPoints: ["main.tsx", "style.css", "index.html"].map((name) => `examples/market/web/${name}`),
+    loader: { ".html": "copy" },
+    outdir: "internal/tools/demo/static/market",
   },
   {
     entryPoints: ["packages/readset/src/client/index.ts"],

@@ -4,8 +4,11 @@ package dispatch
 
 import (
 	"embed"
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/readset/readset"
 )
@@ -20,6 +23,23 @@ func GetTypeScriptSources() fs.FS {
 		panic(fmt.Sprintf("open the embedded directory app: %v", err))
 	}
 	return directory
+}
+
+const mergedSchema = `import { defineSchema } from "readset/server";
+import dispatch from "./dispatchSchema";
+import other from "./otherSchema";
+
+export * from "./dispatchSchema";
+export default defineSchema({ ...dispatch.tables, ...other.tables });
+`
+
+// WriteTypeScriptApp writes the TypeScript version to directory, merged with the app directory otherApp.
+func WriteTypeScriptApp(directory string, otherApp fs.FS) error {
+	schemaPath := filepath.Join(directory, "schema.ts")
+	return errors.Join(
+		os.CopyFS(directory, GetTypeScriptSources()), os.Rename(schemaPath, filepath.Join(directory, "dispatchSchema.ts")),
+		os.CopyFS(directory, otherApp), os.Rename(schemaPath, filepath.Join(directory, "otherSchema.ts")),
+		os.WriteFile(schemaPath, []byte(mergedSchema), 0o600))
 }
 
 // NewApp returns the Go version. Pass it to readset.Main to build a server binary.

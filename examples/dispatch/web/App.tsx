@@ -37,6 +37,9 @@ export function App({ config }: { config: Config }) {
         <RouteView key={truck} truck={truck} bookedLoads={group.value?.history.bookedLoads} />
         <DepotQueue key={`queue ${depot}`} depot={depot} />
       </main>
+      <footer className="placeholder">
+        <a href="market/">Load market: filters, totals, a map and search</a>
+      </footer>
       <Notices />
     </>
   );

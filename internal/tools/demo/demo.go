@@ -17,6 +17,7 @@ import (
 
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/examples/dispatch"
+	"github.com/readset/readset/examples/market"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/tools/cli"
@@ -104,7 +105,8 @@ func runDemo(ctx context.Context, options options, output io.Writer, logger *slo
 		if err := subscribeToDepots(admin); err != nil {
 			return err
 		}
-		go simulateTraffic(ctx, admin, logger)
+		go simulateTraffic(ctx, admin, logger, generateCalls)
+		go simulateTraffic(ctx, admin, logger, generateMarketCalls)
 	}
 	if err := printInstructions(output, "http://"+listener.Addr().String(), cluster); err != nil {
 		return err
@@ -112,10 +114,10 @@ func runDemo(ctx context.Context, options options, output io.Writer, logger *slo
 	return servePage(ctx, listener, cluster.GetURLs())
 }
 
-// deployApp deploys the TypeScript version of the app as a user would.
+// deployApp deploys the TypeScript version of the dispatch app, and the market, as a user would.
 func deployApp(ctx context.Context, cluster *localcluster.Cluster) error {
 	appDirectory := cluster.GetPath("app")
-	if err := os.CopyFS(appDirectory, dispatch.GetTypeScriptSources()); err != nil {
+	if err := dispatch.WriteTypeScriptApp(appDirectory, market.GetTypeScriptSources()); err != nil {
 		return err
 	}
 	server := cluster.Servers[0]
@@ -130,6 +132,7 @@ func deployApp(ctx context.Context, cluster *localcluster.Cluster) error {
 func printInstructions(output io.Writer, pageURL string, cluster *localcluster.Cluster) error {
 	_, err := fmt.Fprintf(output, `
 The dispatch board is live at %s
+A filtered board, totals, a map and search are at %s/market/
 
 Open it in two tabs: the page links to a tab on the other server. Then claim a load, or try:
   %s watch loads:loadBoard '{"depot":%q}' --url %s
@@ -138,7 +141,7 @@ Open it in two tabs: the page links to a tab on the other server. Then claim a l
 
 The dashboard is at %s, and its admin token is in %s.
 Data, logs and the app's source are in %s. Press Ctrl-C to stop.
-`, pageURL, os.Args[0], district.GetDepotID(0), cluster.Servers[1].URL, cluster.Servers[0].PID, cluster.StorageNodes[0].PID,
+`, pageURL, pageURL, os.Args[0], district.GetDepotID(0), cluster.Servers[1].URL, cluster.Servers[0].PID, cluster.StorageNodes[0].PID,
 		storageNodeCount, cluster.Servers[1].URL+dashboard.Path, cluster.GetPath(localcluster.AdminTokenFile), cluster.GetPath(""))
 	return err
 }

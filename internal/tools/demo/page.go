@@ -14,7 +14,7 @@ import (
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
-// static is examples/dispatch/web, bundled by `npm run build:embedded`, so that the demo needs only Go.
+// static is the web directories of examples/dispatch and examples/market, bundled by `npm run build:embedded`, so that the demo needs only Go.
 //
 //go:embed static
 var static embed.FS

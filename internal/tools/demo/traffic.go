@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	// activeTruckCount is the number of trucks that the page offers. Only they have routes and report
 	// positions, which keeps the start short and the load light.
 	activeTruckCount = 100
+	marketLoadCount  = 400
 	seedConcurrency  = 4
 	mutationTimeout  = 10 * time.Second
 	// firstPostingNumber is above the numbers of the initial loads.
@@ -48,6 +50,10 @@ func isActive(batch workload.Batch) bool {
 func seedData(ctx context.Context, admin *client.Client) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(seedConcurrency)
+	group.Go(func() error {
+		_, err := admin.Mutate(ctx, "market:postRandomLoads", map[string]int{"count": marketLoadCount})
+		return err
+	})
 	for batch := range district.GenerateBatches() {
 		if isActive(batch) {
 			group.Go(func() error {
@@ -74,10 +80,10 @@ func subscribeToDepots(admin *client.Client) error {
 	return nil
 }
 
-// simulateTraffic sends the workload's mutations until ctx ends. Each arrival waits for the one
+// simulateTraffic sends the mutations of calls until ctx ends. Each arrival waits for the one
 // before, so a slow or unavailable cluster slows the traffic down and no backlog builds up.
-func simulateTraffic(ctx context.Context, admin *client.Client, logger *slog.Logger) {
-	for call := range generateCalls {
+func simulateTraffic(ctx context.Context, admin *client.Client, logger *slog.Logger, calls iter.Seq[simulatedCall]) {
+	for call := range calls {
 		time.Sleep(call.delay)
 		callContext, cancel := context.WithTimeout(ctx, mutationTimeout)
 		_, err := admin.Mutate(callContext, call.function, call.arguments)
@@ -95,6 +101,12 @@ type simulatedCall struct {
 	delay     time.Duration // after the previous call
 	function  string
 	arguments any
+}
+
+func generateMarketCalls(yield func(simulatedCall) bool) {
+	for isContinued := true; isContinued; {
+		isContinued = yield(simulatedCall{delay: 300 * time.Millisecond, function: "market:simulateTurnover"})
+	}
 }
 
 // generateCalls yields the workload's traffic, changed so that it never undoes a visitor's action or

@@ -94,6 +94,77 @@ describe("the demo", NEEDS_BROWSER, () => {
     assert.ok(load!.endsWith(await claimer.getByRole("list", { name: "Booked loads" }).innerText()));
   });
 
+  test("the market's filtered board, totals, map and search are live", async () => {
+    const tab = await browser.newPage({ viewport: { width: 1280, height: 720 } });
+    tab.on("pageerror", (error) => pageErrors.push(error));
+    await tab.goto(pageUrl);
+    await tab.getByRole("link", { name: "Load market" }).click();
+    const readAttributes = (name: string) =>
+      tab
+        .locator(`[${name}]`)
+        .evaluateAll((elements, name) => elements.map((element) => element.getAttribute(name)), name);
+    const waitForAttributes = (name: string, expected: string[]) =>
+      waitUntil(async () => String(await readAttributes(name)) === String(expected));
+    await tab.getByLabel("Van").uncheck();
+    await tab.getByLabel("Tanker").uncheck();
+    type Posting = { _id: string; reference: string; equipment: string; latitude: number; longitude: number };
+    const equipment = ["Reefer", "Flatbed"];
+    const { page: open } = await callFunction<{ page: Posting[] }>("query", "market:listBoard", {
+      equipment,
+      paginationOpts: { numItems: 1000, cursor: null },
+    });
+    const ids = open.map(({ _id }) => _id);
+    await waitForAttributes("data-posting", ids.slice(0, 15));
+    await tab.getByRole("button", { name: "Show more" }).click();
+    await waitForAttributes("data-posting", ids.slice(0, 30));
+
+    const load = open[0]!;
+    const { width, height } = (await tab.getByRole("img", { name: "Map" }).boundingBox())!;
+    await tab
+      .getByRole("img", { name: "Map" })
+      .click({ position: { x: ((load.longitude + 97) / 17) * width, y: ((46 - load.latitude) / 11) * height } });
+    await tab.locator(`[data-nearest="${load._id}"]`).waitFor({ state: "attached" });
+    await tab.getByLabel("Search").pressSequentially(load.reference.slice(3));
+    await waitUntil(
+      async () =>
+        (await readAttributes("data-posting")).length < 5 && (await readAttributes("data-posting")).includes(load._id),
+    );
+
+    const count = open.filter((other) => other.equipment === load.equipment).length;
+    const waitForCount = (expected: number) =>
+      tab.locator(`[data-total="${load.equipment}"] .count`).getByText(String(expected), { exact: true }).waitFor();
+    await waitForCount(count);
+    assert.equal(await callFunction("mutation", "market:claimPosting", { id: load._id }), true);
+    await waitForCount(count - 1);
+    for (const name of ["data-nearest", "data-posting"])
+      await tab.locator(`[${name}="${load._id}"]`).waitFor({ state: "detached" });
+    assert.equal((await readAttributes("data-nearest")).length, 25);
+    await tab.getByLabel("Search").clear();
+    await waitForAttributes("data-posting", ids.slice(1, 30));
+    await tab.close();
+  });
+
+  test("the dashboard shows each of the market's indexes", async () => {
+    const tab = await browser.newPage();
+    tab.on("pageerror", (error) => pageErrors.push(error));
+    await tab.goto(`${cluster.urls[0]}/dashboard/#data/postings`);
+    await tab.getByLabel("Admin token").fill(cluster.adminToken);
+    await tab.getByLabel("Admin token").press("Enter");
+    await tab.getByLabel("Index").selectOption("per_equipment");
+    await tab.getByText("count: 400").waitFor();
+    await tab.getByText("sum of rate").waitFor();
+    for (const [index, text, expected, absent] of [
+      ["by_keyword", "nunez", "Núñez Foods", "Acme Steel"],
+      ["by_position", "44.9, -93.3", "Minneapolis", "Nashville"],
+    ] as const) {
+      await tab.getByLabel("Index").selectOption(index);
+      await tab.getByLabel("Search").fill(text);
+      await tab.getByRole("row").nth(1).getByText(expected, { exact: true }).waitFor();
+      assert.equal(await tab.getByText(absent).count(), 0);
+    }
+    await tab.close();
+  });
+
   test("a double-click claims one load and completes one stop", async () => {
     const tab = await openTab(1, 4);
     const [[load], stops] = [await readBoard(tab), await queryStops("000-T0004")];

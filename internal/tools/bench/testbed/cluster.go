@@ -19,6 +19,7 @@ import (
 	"github.com/readset/readset/examples/dispatch"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/tools/bench/affinity"
+	"github.com/readset/readset/internal/tools/bench/itemapp"
 	"github.com/readset/readset/internal/tools/bench/monitor"
 	"github.com/readset/readset/internal/tools/bench/target"
 	"github.com/readset/readset/internal/tools/localcluster"
@@ -79,7 +80,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if options.UsesTypeScript {
-		if err = writeTypeScriptApp(c.local.GetPath("app")); err == nil {
+		if err = dispatch.WriteTypeScriptApp(c.local.GetPath("app"), itemapp.GetTypeScriptSources()); err == nil {
 			err = c.deployApp(ctx)
 		}
 	}

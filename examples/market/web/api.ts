@@ -1,0 +1,3 @@
+import { createApi } from "readset/client";
+
+export const api = createApi<{ market: typeof import("../app/market") }>();
