@@ -144,18 +144,23 @@ func TestAggregateGeoAndSearchIndexes(t *testing.T) {
 	})
 }
 
-// The entry of the row for the last term stays the same, and the function only copies the field.
+// The function only copies the field, and the row's entry for the term "north" is beyond those that the search reads.
 func TestSearchedFieldIsNotPatched(t *testing.T) {
 	a := newLiveApp(t)
 	byLabel := a.meters.NewSearchIndex("by_label", "label")
 	readset.Query(a.App, "meters:find", func(ctx *readset.QueryContext, _ struct{}) (labels []readset.Field[string], _ error) {
-		rows, err := byLabel.Search(ctx, "north pu").Take(5)
+		rows, err := byLabel.Search(ctx, "north pu").Take(1)
 		for _, row := range rows {
 			labels = append(labels, row.Label)
 		}
 		return labels, err
 	})
 	a.start(1 << 40)
+	for number := range 40 {
+		other := newMeter("north", 0)
+		other.Number = readset.NewField(1 + number)
+		a.mutate("meters:put", other)
+	}
 	a.mutate("meters:put", newMeter("north pump", 0))
 	getResult := a.subscribe(newCall("meters:find", "{}"))
 	require.Equal(t, `["north pump"]`, getResult())

@@ -8,9 +8,7 @@ package search
 import (
 	"math"
 	"slices"
-	"strings"
 
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/index/filter"
@@ -96,114 +94,4 @@ func (k Kind) FindMatches(reader index.Reader, selected index.Range, matches *in
 		}
 	}
 	return nil
-}
-
-// query searches the keys that start with prefix.
-type query struct {
-	Kind
-	reader     index.Reader
-	prefix     []byte
-	wholeTerms []string
-	lastTerm   string
-	matches    *index.Matches
-	matchCount int
-	lastRank   []byte // of the entries of lastTerm that were checked
-}
-
-// termList is the entries of one term, as far as they were read.
-type termList struct {
-	unread     kv.Span
-	entries    []kv.Pair
-	isComplete bool
-}
-
-func newTermList(start []byte) termList {
-	return termList{unread: kv.Span{Start: start, End: kv.GetPrefixEnd(start)}}
-}
-
-func (l *termList) readEntries(reader index.Reader, count int) error {
-	endCount := len(l.entries) + count
-	err := reader.Scan(l.unread, false, count, func(entry kv.Pair) bool {
-		l.entries = append(l.entries, entry)
-		return len(l.entries) < endCount
-	})
-	if l.isComplete = len(l.entries) < endCount; !l.isComplete {
-		l.unread.Start = kv.GetSuccessor(l.entries[endCount-1].Key)
-	}
-	return err
-}
-
-// findMatches checks the rows of lastTerm in the order of their ranks, until it has enough. Between the batches it reads on in the
-// entries of each other term, and if those end, it checks their rows instead. So the rarest term bounds the cost.
-func (q *query) findMatches() error {
-	const (
-		maxBatchSize  = 4096
-		entriesPerRow = 8 // an entry costs less than a row
-	)
-	lastTermKey := value.NewString(q.lastTerm).AppendKey(slices.Clip(q.prefix))
-	ranked := newTermList(lastTermKey[:len(lastTermKey)-1]) // without the terminator
-	if start := kv.GetSuccessor(slices.Concat(q.prefix, q.matches.After)); string(start) > string(ranked.unread.Start) {
-		ranked.unread.Start = start
-	}
-	others, spans := make([]termList, len(q.wholeTerms)), []kv.Span{ranked.unread}
-	for termIndex, term := range q.wholeTerms {
-		others[termIndex] = newTermList(value.NewString(term).AppendKey(slices.Clip(q.prefix)))
-		spans = append(spans, others[termIndex].unread)
-	}
-	batchSize := min(q.matches.Count, maxBatchSize)
-	if err := q.reader.PrefetchRanges(spans, batchSize*entriesPerRow); err != nil {
-		return err
-	}
-	for ; ; batchSize = min(2*batchSize, maxBatchSize) {
-		ranked.entries = ranked.entries[:0]
-		if err := ranked.readEntries(q.reader, batchSize); err != nil {
-			return err
-		}
-		if err := q.reader.VisitRows(ranked.entries, q.checkRankedRow); err != nil || ranked.isComplete || q.matchCount >= q.matches.Count {
-			return err
-		}
-		q.lastRank = ranked.entries[batchSize-1].Key[len(q.prefix):]
-		for termIndex := range others {
-			other := &others[termIndex]
-			if err := other.readEntries(q.reader, batchSize*entriesPerRow); err != nil {
-				return err
-			}
-			if other.isComplete {
-				return q.reader.VisitRows(other.entries, q.checkOtherRow)
-			}
-		}
-	}
-}
-
-// rankRow returns no Rank unless the row of entry matches.
-func (q *query) rankRow(entry kv.Pair, fields []value.Value) (index.Match, error) {
-	terms, err := q.listTerms(fields)
-	termIndex, _ := slices.BinarySearch(terms, q.lastTerm)
-	isMissing := func(term string) bool {
-		_, isFound := slices.BinarySearch(terms, term)
-		return !isFound
-	}
-	if termIndex == len(terms) || !strings.HasPrefix(terms[termIndex], q.lastTerm) || slices.ContainsFunc(q.wholeTerms, isMissing) {
-		return index.Match{}, err
-	}
-	primaryKey := index.GetPrimaryKey(entry)
-	return index.Match{Rank: appendRank(nil, terms[termIndex], len(terms), primaryKey), PrimaryKey: primaryKey}, err
-}
-
-// checkRankedRow ignores the entries of a row's later terms that also start with lastTerm.
-func (q *query) checkRankedRow(entry kv.Pair, fields []value.Value) error {
-	match, err := q.rankRow(entry, fields)
-	if string(match.Rank) == string(entry.Key[len(q.prefix):]) && q.matches.Add(match) {
-		q.matchCount++
-	}
-	return err
-}
-
-// checkOtherRow ignores the rows that checkRankedRow has seen.
-func (q *query) checkOtherRow(entry kv.Pair, fields []value.Value) error {
-	match, err := q.rankRow(entry, fields)
-	if string(match.Rank) > string(q.lastRank) {
-		q.matches.Add(match)
-	}
-	return err
 }
