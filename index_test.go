@@ -164,6 +164,11 @@ func TestSearchedFieldIsNotPatched(t *testing.T) {
 	a.mutate("meters:put", newMeter("north pump", 0))
 	getResult := a.subscribe(newCall("meters:find", "{}"))
 	require.Equal(t, `["north pump"]`, getResult())
-	a.mutate("meters:put", newMeter("south pump", 0))
+	for level := range 2 { // a run checks the first patch
+		a.mutate("meters:put", newMeter("north pump", float64(1+level)))
+		require.Equal(t, `["north pump"]`, getResult())
+	}
+	require.Positive(t, a.getCount("patches"))
+	a.mutate("meters:put", newMeter("south pump", 2))
 	require.NotContains(t, getResult(), "pump")
 }
