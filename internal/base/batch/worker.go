@@ -76,14 +76,10 @@ func (w *Worker) runJobs() {
 			flushTime = now + min(workPerFlush*(now-startTime), LongJobTime)
 			p.mutex.Lock()
 		case leaf != nil:
-			job := leaf.popJob()
-			if resumed, isResumption := job.Job.(resumption); isResumption {
-				p.releaseLeaf(resumed.worker.leaf, now)
-				resumed.worker.leaf = leaf
-				resumed.worker.resume(now)
+			if p.tryResume(leaf, now) {
 				continue
 			}
-			w.beginJob(leaf, job, now)
+			w.beginJob(leaf, leaf.popJob(), now)
 			p.mutex.Unlock()
 			w.job.RunJob(w)
 			now = p.host.Now()
@@ -96,6 +92,18 @@ func (w *Worker) runJobs() {
 			return
 		}
 	}
+}
+
+// tryResume starts the first job of leaf if that waits in EndBlocking, and so has a worker.
+func (p *Pool) tryResume(leaf *queue, now time.Duration) bool {
+	resumed, isResumption := leaf.jobs.GetFirst().Job.(resumption)
+	if isResumption {
+		leaf.popJob()
+		p.releaseLeaf(resumed.worker.leaf, now)
+		resumed.worker.leaf = leaf
+		resumed.worker.resume(now)
+	}
+	return isResumption
 }
 
 func (w *Worker) beginJob(leaf *queue, job queuedJob, now time.Duration) {
@@ -189,7 +197,23 @@ func (w *Worker) BeginBlocking() {
 	defer p.mutex.Unlock()
 	w.stopRunning(now)
 	w.setState(blocked)
+	p.handOverProcessor(now)
 	p.startWorkerIfLate(now)
+}
+
+// handOverProcessor gives the next job the processor of a job that is about to wait. The runtime then runs that job on the same
+// thread. Workers otherwise start one at a time, each on a thread that has to wake, and many short waits leave processors idle.
+func (p *Pool) handOverProcessor(now time.Duration) {
+	if p.counts[running] >= p.processorCount {
+		return
+	}
+	leaf := p.chooseJob(now)
+	if leaf == nil || p.tryResume(leaf, now) {
+		return
+	}
+	if len(p.busy) < maxWorkerCount {
+		p.startWorker()
+	}
 }
 
 // EndBlocking follows BeginBlocking. Many jobs can block on one processor, and then all need their own, so the job waits in
