@@ -38,6 +38,23 @@ test("types are inferred from the functions, and the server checks them too", as
   assert.equal((await waitUntil(() => group.getState().error)).code, "invalid_arguments");
 });
 
+test("a subscription with minIntervalMs gets only the changes that it waits for", async (t) => {
+  const client = createClient(t, cluster);
+  const [args, options] = [{ list: "throttled" }, { minIntervalMs: 3_600_000 }];
+  assert.throws(() => client.subscribe(api.tasks.list, args, undefined, { minIntervalMs: 0.5 }), /an integer from 0/);
+  const plain = client.subscribe(api.tasks.list, args);
+  const single = client.subscribe(api.tasks.list, args, undefined, options);
+  const pages = client.subscribePaginated(api.tasks.page, args, { initialNumItems: 5, ...options });
+  await Promise.all([single.waitForTimestamp(1), pages.waitForTimestamp(1)]);
+  await client.mutate(api.tasks.put, { ...args, id: "throttled 1", rank: 1 });
+  await waitUntil(() => plain.getState().value?.length === 1);
+  const { timestamp } = await client.mutate(api.tasks.put, { ...args, id: "throttled 2", rank: 2 });
+  await plain.waitForTimestamp(timestamp);
+  assert.deepEqual([single.getState().value, pages.getState().results], [[], []]);
+  assert.equal((await single.waitForTimestamp(timestamp)).value?.length, 2);
+  assert.equal((await pages.waitForTimestamp(timestamp)).results.length, 2);
+});
+
 test("an action runs as the client's user, and its error reaches the client", async (t) => {
   const service = await startMockService(t);
   const client = createClient(t, { urls: cluster.urls, getToken: () => cluster.signToken("ada") });

@@ -201,7 +201,7 @@ export class ReadsetClient {
   ): Subscription<QueryState<ResultOf<Query>>> {
     const call = this.#createCall(query, args);
     return this.#openObserver(`query ${call.function}`, options, () =>
-      this.#registry.subscribe([call], ([value]) => value as ResultOf<Query>, listener),
+      this.#registry.subscribe([call], ([value]) => value as ResultOf<Query>, listener, options),
     );
   }
 
@@ -216,7 +216,7 @@ export class ReadsetClient {
     const select = (values: readonly unknown[]) =>
       Object.fromEntries(members.map(([name], index) => [name, values[index]])) as GroupResult<References>;
     const shape = `group ${JSON.stringify(select(calls.map((call) => call.function)))}`;
-    return this.#openObserver(shape, options, () => this.#registry.subscribe(calls, select, listener));
+    return this.#openObserver(shape, options, () => this.#registry.subscribe(calls, select, listener, options));
   }
 
   /** Subscribes to a list that grows with `loadMore`. Its pages join with no gap or duplicate. */
@@ -238,6 +238,7 @@ export class ReadsetClient {
                 pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
                 (values) => values as PaginationResult<ItemOf<Query>>[],
                 onChange,
+                options,
                 resumeTimestamp,
               ),
             freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),

@@ -9,6 +9,7 @@ import { createRandomBytes, decodeUtf8 } from "./platform.js";
 
 export const PROTOCOL_VERSION = 1;
 export const MAX_GROUP_SIZE = 64;
+export const MAX_MIN_INTERVAL_MS = 3_600_000;
 export const MAX_HOME_BYTES = 64;
 /** A server closes the connection on a message above 16 MiB. The margin is for the fields around a call. */
 const MAX_CALL_BYTES = 16 * 1024 * 1024 - 4096;
@@ -33,7 +34,9 @@ export interface HeartbeatLine {
 
 export type ClientLine =
   | { type: "authenticate"; token: string }
-  | ({ type: "subscribe"; id: number; resume?: { timestamp: number; hash?: string } } & (Call | { group: Call[] }))
+  | ({ type: "subscribe"; id: number; minIntervalMs?: number; resume?: { timestamp: number; hash?: string } } & (
+      Call | { group: Call[] }
+    ))
   | { type: "unsubscribe"; id: number }
   | PingLine
   | { type: "advance"; id: number; timestamp: number }

@@ -1,10 +1,10 @@
 import type { Connection } from "./connection.js";
 import { ReadsetError } from "./errors.js";
 import type { OptimisticLayer } from "./optimistic.js";
-import { copyCalls, MAX_GROUP_SIZE, type AddressedLine, type Call } from "./protocol.js";
+import { copyCalls, MAX_GROUP_SIZE, MAX_MIN_INTERVAL_MS, type AddressedLine, type Call } from "./protocol.js";
 import type { ResultStore } from "./result-store.js";
 import { Stream } from "./stream.js";
-import type { QueryState } from "./types.js";
+import type { QueryState, SubscribeOptions } from "./types.js";
 import { View, ViewObserver } from "./view.js";
 
 /** A subscription that is pinned for longer is stale. The server allows one that cannot advance the same time. */
@@ -39,16 +39,21 @@ export class SubscriptionRegistry {
     requestedCalls: Call[],
     select: (values: readonly unknown[]) => Value,
     listener: (state: QueryState<Value>) => void,
+    { minIntervalMs = 0 }: SubscribeOptions,
     resumeTimestamp = 0,
   ): ViewObserver<Value> {
     if (requestedCalls.length < 1 || requestedCalls.length > MAX_GROUP_SIZE) {
       const message = `a group has ${requestedCalls.length} queries; expected 1 to ${MAX_GROUP_SIZE}`;
       throw new ReadsetError("invalid_request", message);
     }
+    if (!Number.isInteger(minIntervalMs) || minIntervalMs < 0 || minIntervalMs > MAX_MIN_INTERVAL_MS) {
+      throw new RangeError(`minIntervalMs must be an integer from 0 to ${MAX_MIN_INTERVAL_MS}, got ${minIntervalMs}`);
+    }
     const calls = copyCalls(requestedCalls);
-    const key = JSON.stringify(calls);
+    const key = JSON.stringify([calls, minIntervalMs]);
     const view =
-      this.#viewsByKey.get(key) ?? new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById));
+      this.#viewsByKey.get(key) ??
+      new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById, minIntervalMs));
     if (!this.#viewsByKey.has(key)) this.#restoreResult(view);
     this.#viewsByKey.set(key, view);
     this.#addView(view, this.#isOffline);

@@ -77,6 +77,7 @@ export class Stream {
     private readonly connection: Connection,
     private readonly allocateId: () => number,
     private readonly streamsById: Map<number, Stream>,
+    private readonly minIntervalMs = 0,
   ) {
     this.#id = this.#registerId();
   }
@@ -211,6 +212,7 @@ export class Stream {
       type: "subscribe",
       id,
       ...(this.calls.length === 1 ? this.calls[0]! : { group: [...this.calls] }),
+      ...(this.minIntervalMs > 0 && { minIntervalMs: this.minIntervalMs }),
       ...(timestamp > 0 && { resume }),
     });
   }

@@ -54,6 +54,11 @@ export interface SubscribeOptions {
    * true that of the last subscription to the same query with this option. A change of user drops it.
    */
   keepPreviousValue?: boolean | Subscription<unknown>;
+  /**
+   * Has the server send at most one change in this time, up to an hour, and skip the runs in between. The result may lag by this
+   * much more without being stale. The first result, and the result after an own optimistic update, do not wait.
+   */
+  minIntervalMs?: number;
 }
 
 export interface Subscription<State> {
