@@ -50,7 +50,7 @@ func (s *Server) addAdminEndpoints(endpoints []admin.Endpoint) {
 			var result any
 			body, err := gateway.ReadBody(writer, request, endpoint.MaxBodyBytes)
 			if err == nil {
-				result, err = endpoint.Serve(admin.Request{Parameters: request.URL.Query(), Body: body, Writer: writer})
+				result, err = endpoint.Serve(admin.Request{Context: request.Context(), Parameters: request.URL.Query(), Body: body, Writer: writer})
 			}
 			if err != nil {
 				gateway.WriteError(writer, function.ToStorageError(err), true)

@@ -38,6 +38,8 @@ const (
 	Actions
 	// Fragments sends large appends between storage nodes in fragments, between which other messages pass.
 	Fragments
+	// ChangeLog adds reads of all versions in a range of timestamps.
+	ChangeLog
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

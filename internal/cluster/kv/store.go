@@ -83,6 +83,11 @@ type ReadRange struct {
 	IgnoresLocks bool
 	// IncludesExpired also returns the values that have expired at the stamp, as far as storage has not yet removed them.
 	IncludesExpired bool
+	// ChangesAfter, unless 0, asks instead for every version above it and up to the stamp, deletes and expired values included. They
+	// are in key order, and then newest first. It requires a forward range without Limit, and clusterversion.ChangeLog.
+	ChangesAfter Timestamp
+	// ResumeTimestamp, unless 0, omits the versions of the key Span.Start above it.
+	ResumeTimestamp Timestamp
 	// CanSkip lets Store.Read leave this range unread once its other results have MinBytesBeforeSkip. A caller that
 	// does not know the sizes of many values can so bound its memory.
 	CanSkip bool
@@ -100,6 +105,12 @@ type ReadResult struct {
 	// size bound or a region boundary, and Pairs is complete for [Span.Start, ResumeKey), or for
 	// [ResumeKey, Span.End) in reverse. That part is never an empty range.
 	ResumeKey []byte
+	// The next three fields answer ReadRange.ChangesAfter. Timestamps has the commit timestamp of each of Pairs.
+	Timestamps []Timestamp
+	// ResumeTimestamp, unless 0, means that Pairs also has the versions of ResumeKey above it.
+	ResumeTimestamp Timestamp
+	// MaxRequestMillis is at least the time of each request that has its record in the region, and committed up to the stamp.
+	MaxRequestMillis uint64
 	// LockedKeys are the keys of that part whose locks were ignored.
 	LockedKeys [][]byte
 	// LockOwners has the transaction of each of LockedKeys. It is nil if the store does not report them.

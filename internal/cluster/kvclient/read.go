@@ -141,6 +141,7 @@ func (r *reader) startReads() {
 			Span:         wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
 			Reverse:      readRange.Reverse,
 			IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
+			ChangesAfter: readRange.ChangesAfter, ResumeTimestamp: readRange.ResumeTimestamp,
 			Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),
 		})
 		return true
@@ -176,6 +177,7 @@ func (r *reader) collectAnswers() error {
 // convertResult sets ResumeKey also if the range continues in another region.
 func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
 	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All()), LockedKeys: result.LockedKeys}
+	converted.Timestamps, converted.ResumeTimestamp, converted.MaxRequestMillis = result.Timestamps, result.ResumeTimestamp, result.MaxRequestMillis
 	if len(result.LockOwners) == len(result.LockedKeys) {
 		for _, owner := range result.LockOwners {
 			converted.LockOwners = append(converted.LockOwners, owner.ToKV())

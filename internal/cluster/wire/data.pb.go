@@ -373,6 +373,8 @@ type ReadRange struct {
 	Limit           uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	IgnoresLocks    bool                   `protobuf:"varint,4,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
 	IncludesExpired bool                   `protobuf:"varint,30,opt,name=includes_expired,json=includesExpired,proto3" json:"includes_expired,omitempty"`
+	ChangesAfter    uint64                 `protobuf:"varint,31,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
+	ResumeTimestamp uint64                 `protobuf:"varint,32,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -442,6 +444,20 @@ func (x *ReadRange) GetIncludesExpired() bool {
 	return false
 }
 
+func (x *ReadRange) GetChangesAfter() uint64 {
+	if x != nil {
+		return x.ChangesAfter
+	}
+	return 0
+}
+
+func (x *ReadRange) GetResumeTimestamp() uint64 {
+	if x != nil {
+		return x.ResumeTimestamp
+	}
+	return 0
+}
+
 // ReadReply answers a non-empty prefix of Read.ranges. Ask again for the rest.
 type ReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -489,13 +505,16 @@ func (x *ReadReply) GetResults() []*ReadResult {
 
 // ReadResult is a kv.ReadResult. A scan also stops early just before a locked key.
 type ReadResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pairs         []byte                 `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"` // kv.PackedPairs
-	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	LockedKeys    [][]byte               `protobuf:"bytes,3,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
-	LockOwners    []*TransactionID       `protobuf:"bytes,4,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"` // of each of locked_keys
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Pairs            []byte                 `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"` // kv.PackedPairs
+	ResumeKey        []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	LockedKeys       [][]byte               `protobuf:"bytes,3,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
+	LockOwners       []*TransactionID       `protobuf:"bytes,4,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"` // of each of locked_keys
+	Timestamps       []uint64               `protobuf:"fixed64,30,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	ResumeTimestamp  uint64                 `protobuf:"varint,31,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
+	MaxRequestMillis uint64                 `protobuf:"varint,32,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -554,6 +573,27 @@ func (x *ReadResult) GetLockOwners() []*TransactionID {
 		return x.LockOwners
 	}
 	return nil
+}
+
+func (x *ReadResult) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
+func (x *ReadResult) GetResumeTimestamp() uint64 {
+	if x != nil {
+		return x.ResumeTimestamp
+	}
+	return 0
+}
+
+func (x *ReadResult) GetMaxRequestMillis() uint64 {
+	if x != nil {
+		return x.MaxRequestMillis
+	}
+	return 0
 }
 
 // MergeAttempt is one attempt of a region, the target, to absorb its right neighbor, the source. It commits if the
@@ -652,15 +692,17 @@ const file_data_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
-	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xae\x01\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xfe\x01\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
 	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\x12)\n" +
-	"\x10includes_expired\x18\x1e \x01(\bR\x0fincludesExpired\":\n" +
+	"\x10includes_expired\x18\x1e \x01(\bR\x0fincludesExpired\x12#\n" +
+	"\rchanges_after\x18\x1f \x01(\x04R\fchangesAfter\x12)\n" +
+	"\x10resume_timestamp\x18  \x01(\x04R\x0fresumeTimestamp\":\n" +
 	"\tReadReply\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"\x9b\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"\x94\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x1d\n" +
@@ -669,7 +711,12 @@ const file_data_proto_rawDesc = "" +
 	"\vlocked_keys\x18\x03 \x03(\fR\n" +
 	"lockedKeys\x127\n" +
 	"\vlock_owners\x18\x04 \x03(\v2\x16.readset.TransactionIDR\n" +
-	"lockOwners\"u\n" +
+	"lockOwners\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x1e \x03(\x06R\n" +
+	"timestamps\x12)\n" +
+	"\x10resume_timestamp\x18\x1f \x01(\x04R\x0fresumeTimestamp\x12,\n" +
+	"\x12max_request_millis\x18  \x01(\x04R\x10maxRequestMillis\"u\n" +
 	"\fMergeAttempt\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\x04R\btargetId\x12+\n" +
 	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\x12\x1b\n" +

@@ -157,6 +157,8 @@ func (m *ReadRange) CloneVT() *ReadRange {
 	r.Limit = m.Limit
 	r.IgnoresLocks = m.IgnoresLocks
 	r.IncludesExpired = m.IncludesExpired
+	r.ChangesAfter = m.ChangesAfter
+	r.ResumeTimestamp = m.ResumeTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +198,8 @@ func (m *ReadResult) CloneVT() *ReadResult {
 		return (*ReadResult)(nil)
 	}
 	r := new(ReadResult)
+	r.ResumeTimestamp = m.ResumeTimestamp
+	r.MaxRequestMillis = m.MaxRequestMillis
 	if rhs := m.Pairs; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -221,6 +225,11 @@ func (m *ReadResult) CloneVT() *ReadResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LockOwners = tmpContainer
+	}
+	if rhs := m.Timestamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Timestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -585,6 +594,20 @@ func (m *ReadRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimestamp))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ChangesAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesAfter))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.IncludesExpired {
 		i--
 		if m.IncludesExpired {
@@ -709,6 +732,31 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRequestMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestMillis))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ResumeTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.Timestamps) > 0 {
+		for iNdEx := len(m.Timestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Timestamps)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.LockOwners) > 0 {
 		for iNdEx := len(m.LockOwners) - 1; iNdEx >= 0; iNdEx-- {
@@ -936,6 +984,12 @@ func (m *ReadRange) SizeVT() (n int) {
 	if m.IncludesExpired {
 		n += 3
 	}
+	if m.ChangesAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangesAfter))
+	}
+	if m.ResumeTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -981,6 +1035,15 @@ func (m *ReadResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Timestamps) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Timestamps)*8)) + len(m.Timestamps)*8
+	}
+	if m.ResumeTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTimestamp))
+	}
+	if m.MaxRequestMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRequestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1866,6 +1929,44 @@ func (m *ReadRange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesExpired = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesAfter", wireType)
+			}
+			m.ChangesAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangesAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimestamp", wireType)
+			}
+			m.ResumeTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2136,6 +2237,96 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Timestamps = append(m.Timestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Timestamps) == 0 {
+					m.Timestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Timestamps = append(m.Timestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamps", wireType)
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTimestamp", wireType)
+			}
+			m.ResumeTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequestMillis", wireType)
+			}
+			m.MaxRequestMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequestMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 )
@@ -17,6 +18,8 @@ type Endpoint struct {
 
 // Request is a call of an Endpoint.
 type Request struct {
+	// Context ends when the client disconnects, or the server stops.
+	Context    context.Context
 	Parameters url.Values
 	Body       []byte
 	Writer     http.ResponseWriter

@@ -1,8 +1,9 @@
-// Package bulk serves the admin endpoints behind `readset import` and `readset export`. They speak
+// Package bulk serves the admin endpoints behind `readset import`, `export` and `changes`. They speak
 // only JSON Lines; package transfer converts users' files.
 package bulk
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -31,6 +32,9 @@ const (
 	ExportPath = "/admin/export"
 	// PastExportPath is ExportPath for the time in the parameter at, which a server of an earlier release would ignore.
 	PastExportPath = ExportPath + "/past"
+	// ChangesPath answers a GET with the transactions that change the tables in the parameter table, or any table, after the
+	// time in the parameter from. Each line is a ChangeLine, and the response does not end by itself.
+	ChangesPath = "/admin/changes"
 )
 
 const storageTimeout = 30 * time.Second
@@ -40,6 +44,8 @@ type Service struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Catalog    *catalog.Catalog
+
+	streamCount atomic.Int64 // of change streams
 }
 
 // ListEndpoints returns the endpoints at the paths of this package.
@@ -53,6 +59,7 @@ func (s *Service) ListEndpoints() []admin.Endpoint {
 		{Pattern: "POST " + StartPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveStart},
 		{Pattern: "POST " + FinishPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveFinish},
 		{Pattern: "GET " + ExportPath, Serve: serveExport},
+		{Pattern: "GET " + ChangesPath, Serve: s.serveChanges},
 		{Pattern: "GET " + PastExportPath, Serve: serveExport},
 	}
 }

@@ -197,13 +197,18 @@ func (r *snapshotReader) checkDoubts() error {
 
 // describeRow returns text such as loads["L1"].
 func describeRow(exported *schema.Table, key []byte) string {
-	text := append([]byte(exported.Name), '[')
+	return string(appendKeyJSON([]byte(exported.Name), exported, key))
+}
+
+// appendKeyJSON appends the primary key in the key of a row as an array.
+func appendKeyJSON(text []byte, exported *schema.Table, key []byte) []byte {
+	text = append(text, '[')
 	for rest, isValid := key[len(exported.Primary.Prefix):], true; isValid && len(rest) > 0; {
 		var component value.Value
 		component, rest, isValid = value.CutKey(rest)
 		text = append(component.AppendJSON(text), ',')
 	}
-	return string(value.CloseList(text, ']'))
+	return value.CloseList(text, ']')
 }
 
 func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *schema.Table) error {

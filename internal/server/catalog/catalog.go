@@ -292,7 +292,7 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 		return 0, err
 	}
 	version = at.Timestamp
-	next.PreviousVersion, next.StaleExpiries = base.version, findStaleExpiries(base.record, &next, version)
+	next.PreviousVersion, next.StaleExpiries = &base.version, findStaleExpiries(base.record, &next, version)
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
 	written := kv.Pair{Key: getRecordKey(version), Value: encodeStored(next.assignIDs(version))}
 	err = c.transact(base, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -30,6 +33,41 @@ func (c *Catalog) ListSchemas(from kv.Timestamp, to kv.Stamp) (versions []Schema
 		if at.CatalogVersion <= from {
 			return versions, nil
 		}
-		at = kv.Stamp{Timestamp: at.CatalogVersion, CatalogVersion: loaded.record.PreviousVersion}
+		var err error
+		if at, err = loaded.record.findPrevious(at.CatalogVersion); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// findPrevious returns a stamp at which the predecessor of r was current. version is the catalog version of r.
+func (r *record) findPrevious(version uint64) (kv.Stamp, error) {
+	if r.PreviousVersion == nil {
+		return kv.Stamp{}, fmt.Errorf("%w: an earlier release wrote catalog version %d", kv.ErrSnapshotTooOld, version)
+	}
+	return kv.Stamp{Timestamp: version, CatalogVersion: *r.PreviousVersion}, nil
+}
+
+// ListActivations returns, oldest first, the catalog versions that followed from up to the stamp to. Each has the first timestamp above
+// from at which it could have been activated: its record had been committed by then.
+func ListActivations(store kv.Store, from, to kv.Stamp) (activations []kv.Stamp, _ error) {
+	for at := to; at.CatalogVersion > from.CatalogVersion; {
+		stored, err := readRecord(store, at)
+		if err != nil {
+			return nil, err
+		}
+		writes, err := store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: getRecordKey(at.CatalogVersion)}, ChangesAfter: from.Timestamp}}, storageTimeout)
+		if err != nil {
+			return nil, err
+		}
+		activation := kv.Stamp{Timestamp: from.Timestamp + 1, CatalogVersion: at.CatalogVersion}
+		if timestamps := writes[0].Timestamps; len(timestamps) > 0 {
+			activation.Timestamp = timestamps[0]
+		}
+		activations = slices.Insert(activations, 0, activation)
+		if at, err = stored.findPrevious(at.CatalogVersion); err != nil {
+			return nil, err
+		}
+	}
+	return activations, nil
 }

@@ -53,8 +53,8 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	// publish sets these two. PreviousVersion is 0 in the first record, and in a record that an earlier release wrote.
-	PreviousVersion uint64        `json:"previousVersion,omitzero"`
+	// publish sets these two. PreviousVersion is nil in a record that an earlier release wrote.
+	PreviousVersion *uint64       `json:"previousVersion,omitzero"`
 	StaleExpiries   staleExpiries `json:"staleExpiries,omitzero"`
 	deployOrder
 

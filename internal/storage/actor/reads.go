@@ -2,6 +2,7 @@ package actor
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/txn"
 )
@@ -156,13 +156,15 @@ func (l *leader) receiveRead(to wire.Requester, request *wire.Read) {
 
 func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	timestamp := request.GetStamp().GetTimestamp()
+	oldestTimestamp := timestamp
 	for _, requested := range request.GetRanges() {
 		if !l.checkSpan(read, requested.GetSpan().ToKV()) {
 			return
 		}
+		oldestTimestamp = min(oldestTimestamp, cmp.Or(requested.ChangesAfter, timestamp))
 	}
-	if floor := l.state.Floors.GetVersion(); timestamp < floor {
-		l.finishRead(read, wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "timestamp %d is below floor %d of region %d", timestamp, floor, l.regionID).ToMessage())
+	if floor := l.state.Floors.GetVersion(); oldestTimestamp < floor {
+		l.finishRead(read, wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "timestamp %d is below floor %d of region %d", oldestTimestamp, floor, l.regionID).ToMessage())
 		return
 	}
 	if !l.checkConfirmed(read, request.GetRequiredConfirmation()) {
@@ -173,6 +175,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	var locks []ignoredLock
 	for _, requested := range request.GetRanges() {
 		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit), IncludesExpired: requested.IncludesExpired}
+		clipped.ChangesAfter, clipped.ResumeTimestamp = requested.ChangesAfter, requested.ResumeTimestamp
 		var blocker txn.Blocker
 		var isLocked bool
 		if requested.IgnoresLocks {
@@ -201,8 +204,9 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	slices.SortFunc(locks, func(a, b ignoredLock) int { return bytes.Compare(a.key, b.key) })
 	locks = slices.CompactFunc(locks, func(a, b ignoredLock) bool { return bytes.Equal(a.key, b.key) })
 	l.table.Metrics.ReadCount.Inc()
+	changes := l.prepareChangeRead(oldestTimestamp, timestamp)
 	l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
-		results, err := mvcc.ReadAll(reader, timestamp, ranges, maxReadReplyBytes)
+		results, err := changes.readAll(reader, timestamp, ranges)
 		return &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, locks)}}, err
 	})
 }
@@ -240,6 +244,7 @@ func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadRe
 			result.ResumeKey = clipped.End
 		}
 		converted[index].Pairs, converted[index].ResumeKey = kv.PackPairs(result.Pairs), result.ResumeKey
+		converted[index].Timestamps, converted[index].ResumeTimestamp, converted[index].MaxRequestMillis = result.Timestamps, result.ResumeTimestamp, result.MaxRequestMillis
 		for _, lock := range locks {
 			if key := lock.key; ranges[index].Span.Contains(key) && (result.ResumeKey == nil || ranges[index].Reverse == (bytes.Compare(key, result.ResumeKey) >= 0)) {
 				converted[index].LockedKeys = append(converted[index].LockedKeys, key)

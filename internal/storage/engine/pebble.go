@@ -82,7 +82,7 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 	if e.db, err = pebble.Open(directory, e.options); err != nil {
 		return err
 	}
-	e.pebbleReader, e.closers = pebbleReader{e.db}, append(e.closers, e.db.Close)
+	e.pebbleReader, e.closers = pebbleReader{reader: e.db}, append(e.closers, e.db.Close)
 	// The directory lock is held, so staged tables can only be left over from a crash.
 	if err := errors.Join(fileSystem.RemoveAll(e.stagingDirectory), fileSystem.MkdirAll(e.stagingDirectory, 0o700)); err != nil {
 		return fmt.Errorf("reset %s: %w", e.stagingDirectory, err)
@@ -109,8 +109,9 @@ func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes 
 		// A write stall would block every region of the node, so it is the last resort.
 		L0StopWritesThreshold: 200,
 		// Reclaims the space of removed replicas on a node without writes.
-		FlushDelayDeleteRange: time.Minute,
-		MaxOpenFiles:          10_000,
+		FlushDelayDeleteRange:   time.Minute,
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newTimestampCollector},
+		MaxOpenFiles:            10_000,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return 1, max(1, runtime.GOMAXPROCS(0)/2)
 		},
@@ -185,11 +186,12 @@ func (e *pebbleEngine) NewBatch() Batch { return &pebbleBatch{db: e.db} }
 // Sync relies on Pebble syncing each log file before it starts the next.
 func (e *pebbleEngine) Sync() error { return e.db.LogData(nil, pebble.Sync) }
 
-func (e *pebbleEngine) NewSnapshot() Snapshot { return pebbleReader{e.db.NewSnapshot()} }
+func (e *pebbleEngine) NewSnapshot() Snapshot { return pebbleReader{reader: e.db.NewSnapshot()} }
 
 // pebbleReader wraps a database or a snapshot.
 type pebbleReader struct {
-	reader pebble.Reader
+	reader  pebble.Reader
+	filters []pebble.BlockPropertyFilter // of its iterators
 }
 
 func (r pebbleReader) Close() error { return r.reader.Close() }
@@ -215,7 +217,7 @@ func copyValue(value []byte) []byte {
 }
 
 func (r pebbleReader) NewIterator(lower, upper []byte) (Iterator, error) {
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: r.filters})
 	if err != nil {
 		return nil, fmt.Errorf("create iterator over [%q, %q): %w", lower, upper, err)
 	}

@@ -38,7 +38,7 @@ func TestPrefixSeeksFindEveryVersionInTablesOfBothKinds(t *testing.T) {
 		require.NoError(t, db.DeleteRange([]byte(deleted), []byte(deleted+"\xff"), nil))
 		require.NoError(t, db.Flush())
 
-		reader := pebbleReader{db}
+		reader := pebbleReader{reader: db}
 		for key := range expected {
 			value, err := reader.Get([]byte(key))
 			require.NoError(t, err)

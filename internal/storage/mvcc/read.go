@@ -20,7 +20,7 @@ const (
 // then has results for only a prefix of ranges. It always covers at least one key.
 func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange, maxBytes int) ([]kv.ReadResult, error) {
 	results := make([]kv.ReadResult, 0, len(ranges))
-	err := runWithCursor(reader, func(c *cursor) {
+	err := runWithCursor(restrictToChanges(reader, timestamp, ranges), func(c *cursor) {
 		s := scan{cursor: c, timestamp: timestamp, remainingBytes: maxBytes}
 		for _, readRange := range ranges {
 			if results = append(results, s.read(readRange)); s.isExhausted() {
@@ -54,6 +54,8 @@ func (s *scan) read(readRange kv.ReadRange) kv.ReadResult {
 	s.includesExpired = readRange.IncludesExpired
 	switch {
 	case !s.cursor.setSpan(readRange.Span):
+	case readRange.ChangesAfter != 0:
+		s.readChanges(readRange, &result)
 	case readRange.Span.IsPoint():
 		s.readPoint()
 	case readRange.Reverse:
@@ -115,8 +117,12 @@ func (s *scan) shouldStop(limit int) bool {
 func (s *scan) addPair(value []byte) {
 	if len(value) == 0 || !s.includesExpired && s.cursor.isExpired(value, s.timestamp) {
 		s.skippedKeyCount++
-		return
+	} else {
+		s.appendPair(value)
 	}
+}
+
+func (s *scan) appendPair(value []byte) {
 	if byteCount := len(s.cursor.bound) + len(value); byteCount > cap(s.buffer)-len(s.buffer) {
 		s.buffer = make([]byte, 0, max(byteCount, minBufferBytes, min(2*cap(s.buffer), maxBufferBytes)))
 	}

@@ -257,3 +257,18 @@ func (m *Manager) FindRecordLock(timestamp kv.Timestamp) (blocker Blocker, isFou
 	})
 	return blocker, isFound
 }
+
+// GetMaxRequestMillis returns the latest time among the requests that might still commit at or below timestamp, or 0.
+func (m *Manager) GetMaxRequestMillis(timestamp kv.Timestamp) (maxMillis uint64) {
+	var previous *lock
+	m.locks.records.Scan(func(entry lockedKey) bool {
+		if entry.lock != previous && entry.lock.blocks(timestamp) {
+			for _, record := range entry.lock.prepare.GetRecords() {
+				maxMillis = max(maxMillis, record.TimeMillis)
+			}
+		}
+		previous = entry.lock
+		return true
+	})
+	return maxMillis
+}

@@ -54,6 +54,8 @@ func listScenarios() []scenario {
 		{name: "relays-under-changes", configure: useRelays, run: (*world).runFaultsDuringChanges},
 		{name: "expiry-under-minority", configure: useTime, run: (*world).runMinorityFaults},
 		{name: "expiry-under-changes", configure: useTime, run: (*world).runFaultsDuringChanges},
+		{name: "change-log-under-overlapping", configure: useTime, run: withChangeReader((*world).runOverlappingFaults)},
+		{name: "change-log-under-changes", configure: useTime, run: withChangeReader((*world).runFaultsDuringChanges)},
 	})
 }
 

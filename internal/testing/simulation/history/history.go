@@ -32,6 +32,7 @@ type History struct {
 	Activations   []Activation
 	Reads         []Read
 	Feeds         []*Feed
+	ChangeWindows []ChangeWindow
 	Subscriptions []*Subscription
 	Outages       []Outage // in order of StartTime
 }
@@ -150,7 +151,7 @@ func (h *History) Check() (Report, error) {
 			report.ResetCount += len(update.Resets)
 		}
 	}
-	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkPushes(m),
+	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkChanges(m), h.checkPushes(m),
 		h.checkPushDelays(m, &report), h.checkStaleNotices(m), h.checkMutationDelays(&report))
 	return report, err
 }

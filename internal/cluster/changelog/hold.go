@@ -1,0 +1,60 @@
+package changelog
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// MaxLag is how long after a reader's position storage keeps the versions above that position. It bounds what a stalled or
+	// absent reader costs.
+	MaxLag = time.Hour
+	// resumeMargin is how far a hold is below its reader's position, since a consumer may resume from an earlier checkpoint.
+	resumeMargin = 2 * time.Minute
+	// holdInterval is how far a position advances before its hold follows.
+	holdInterval = time.Minute
+)
+
+// Protector is the part of a storage client that a Hold needs.
+type Protector interface {
+	SetSnapshotProtection(protection *wire.SnapshotProtection, timeout time.Duration) error
+}
+
+// Hold keeps storage from collecting what a reader has yet to read. It outlasts the reader's process.
+type Hold struct {
+	Protector Protector
+	// ID is random, or else stable for a reader that returns.
+	ID       uint64
+	position kv.Timestamp // a multiple of holdInterval, or 0
+}
+
+// Advance records that the reader has all commits up to position.
+func (h *Hold) Advance(position kv.Timestamp, timeout time.Duration) error {
+	position -= position % kv.Timestamp(holdInterval.Microseconds())
+	if position == h.position {
+		return nil
+	}
+	err := h.Protector.SetSnapshotProtection(newProtection(h.ID, position), timeout)
+	if err == nil {
+		h.position = position
+	}
+	return err
+}
+
+// Leave passes the hold of a reader that ends to an id that all readers at its position share. The number of protections is limited,
+// and a consumer may reconnect often.
+func (h *Hold) Leave(timeout time.Duration) error {
+	if h.position == 0 {
+		return nil
+	}
+	if err := h.Protector.SetSnapshotProtection(newProtection(h.position, h.position), timeout); err != nil {
+		return err
+	}
+	return h.Protector.SetSnapshotProtection(&wire.SnapshotProtection{Id: h.ID}, timeout)
+}
+
+func newProtection(id uint64, position kv.Timestamp) *wire.SnapshotProtection {
+	return &wire.SnapshotProtection{Id: id, Timestamp: kv.SubtractDuration(position, resumeMargin), Expiry: position + kv.Timestamp((MaxLag + holdInterval).Microseconds())}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/base/retry"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/bulk"
+)
+
+func newChangesCommand() *cobra.Command {
+	var (
+		flags      targetFlags
+		tableNames []string
+		from       string
+	)
+	command := &cobra.Command{
+		Use:   "changes",
+		Short: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted",
+		Long: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted.\n\n" +
+			"To resume, pass the \"timestamp\" or \"resolved\" of the last line that you have processed as --from.",
+		Example: "  readset changes --table loads\n  readset changes --from 1893456000000000",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, err := flags.resolve()
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("from") && from == "" {
+				return errors.New("--from is empty; omit it to start now")
+			}
+			target.idleTimeout = transferIdleTimeout
+			follower := changeFollower{
+				target: target, parameters: url.Values{"table": tableNames, "from": {from}}, output: cancelableWriter{command.Context(), command.OutOrStdout()},
+				onRetry: func(err error) { command.PrintErrln("reconnecting:", err) },
+			}
+			if err = follower.follow(command.Context()); command.Context().Err() != nil {
+				return nil
+			}
+			return describeFailure(err)
+		},
+	}
+	flags.register(command)
+	command.Flags().StringSliceVar(&tableNames, "table", nil, "tables to follow (default: all)")
+	command.Flags().StringVar(&from, "from", "", "print the transactions after this time: a timestamp, RFC 3339, or a duration such as -2m (default: now)")
+	return command
+}
+
+// reconnectTimeout is how long a stream that has begun may go without a line.
+const reconnectTimeout = 10 * time.Minute
+
+// changeFollower copies the whole lines of a change stream, and resumes the stream after its last line.
+type changeFollower struct {
+	target     *serverTarget
+	parameters url.Values
+	output     io.Writer
+	onRetry    func(error)
+	lineCount  int
+	outputErr  error
+}
+
+// follow never returns nil.
+func (f *changeFollower) follow(ctx context.Context) error {
+	for {
+		firstLineCount := f.lineCount
+		retries := retry.Policy{Timeout: reconnectTimeout, OnRetry: f.onRetry, IsTransient: func(err error) bool {
+			return f.lineCount == firstLineCount && f.canResume(err)
+		}}
+		err := retries.Run(ctx, func() error { return f.copyResponse(ctx) })
+		if f.lineCount == firstLineCount || !f.canResume(err) || ctx.Err() != nil {
+			return err
+		}
+		f.onRetry(err)
+	}
+}
+
+func (f *changeFollower) canResume(err error) bool {
+	failure, isRefusal := errors.AsType[*protocol.Error](err)
+	return f.lineCount > 0 && f.outputErr == nil && (!isRefusal || failure.IsRetryable)
+}
+
+func (f *changeFollower) copyResponse(ctx context.Context) error {
+	body, err := f.target.sendRequest(ctx, http.MethodGet, bulk.ChangesPath+"?"+f.parameters.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for lines := bufio.NewReaderSize(body, 1<<16); ; f.lineCount++ {
+		text, err := lines.ReadBytes('\n')
+		if err != nil {
+			return fmt.Errorf("the connection ended: %w", err)
+		}
+		var line bulk.ChangeLine
+		if err := json.Unmarshal(text, &line); err != nil {
+			return fmt.Errorf("the stream has an invalid line: %w", err)
+		}
+		if line.Error != nil {
+			return line.Error
+		}
+		if _, f.outputErr = f.output.Write(text); f.outputErr != nil {
+			return f.outputErr
+		}
+		f.parameters.Set("from", strconv.FormatUint(max(line.Timestamp, line.Resolved), 10))
+	}
+}
