@@ -15,6 +15,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} regions may lose their majority with one more failure. Repair needs a spare node."
+      - alert: ReadsetBackupBehind
+        expr: readset_backup_lag_seconds > 60 or up{job="readset-backup"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The continuous backup of {{ $labels.instance }} is down or late. After an hour, it may need a new full backup."
+      - alert: ReadsetBackupNotRestorable
+        expr: readset_backup_restorable == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.instance }} continues no finished full backup, so recent times cannot be restored yet."
       - alert: ReadsetClockStep
         expr: abs(readset_storage_oracle_clock_error_seconds) > 300
         for: 1m

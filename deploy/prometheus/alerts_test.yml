@@ -154,3 +154,22 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: b }
             exp_annotations: { summary: "The live heap of b is 80% of its `--memory`." }
+
+  - name: a backup that falls behind, and a step of the clocks
+    interval: 1m
+    input_series:
+      - { series: 'readset_backup_lag_seconds{instance="a"}', values: 1+60x10 }
+      - { series: 'readset_storage_oracle_clock_error_seconds{instance="a"}', values: 0 0 0 86400x7 }
+    alert_rule_test:
+      - { alertname: ReadsetBackupBehind, eval_time: 2m }
+      - alertname: ReadsetBackupBehind
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "The continuous backup of a is down or late. After an hour, it may need a new full backup." }
+      - { alertname: ReadsetClockStep, eval_time: 2m }
+      - alertname: ReadsetClockStep
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "The storage clocks differ from the database's time by 1d 0h 0m 0s. Correct them, or run `readset cluster confirm-clock`." }

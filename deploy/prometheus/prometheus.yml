@@ -1,4 +1,4 @@
-# The alert rules rely on the two job names.
+# The alert rules rely on the job names.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -19,3 +19,9 @@ scrape_configs:
       ca_file: /etc/readset/certs/ca.crt
     static_configs:
       - targets: [server-1.example.com:7411, server-2.example.com:7411]
+  - job_name: readset-backup
+    scheme: https
+    tls_config:
+      ca_file: /etc/readset/certs/ca.crt
+    static_configs:
+      - targets: [backup.example.com:7402]

@@ -59,6 +59,9 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 	request.Writer.Header().Set("Content-Type", "application/jsonl")
 	request.Writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the lines back
 	var err error
+	if request.Parameters.Get("from") == "" {
+		err = stream.sendResolved(true)
+	}
 	for err == nil && request.Context.Err() == nil {
 		err = stream.sendWindow()
 	}

@@ -28,7 +28,7 @@ const (
 	loadsIndexes = `.index("by_reference", ["reference"], { unique: true }).index("by_zip", ["drop.zip"]).index("by_tag", ["tags"])
 		.aggregateIndex("per_zip", ["drop.zip"], { sum: ["reference"] }).searchIndex("by_text", { searchField: "text", filterFields: ["drop.zip"] })
 		.geoIndex("by_position", { latitude: "at.lat", longitude: "at.lng" })`
-	loadsModule  = `
+	loadsModule = `
 		import { query, mutation, v } from "readset/server";
 		const build = (id, reference, n) => ({ id, reference, tags: [n % 2, n % 3], drop: { zip: n % 5 }, at: { lat: 90 - n / 20, lng: n % 2 ? 180 : -179 }, text: "LD-" + n });
 		export const seed = mutation(async ({ db }) => { for (let id = 0; id < 2500; id++) await db.insert("loads", build(id, id, id)); });

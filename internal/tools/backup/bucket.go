@@ -128,6 +128,29 @@ func (b *bucket) readFile(ctx context.Context, name string, maxBytes int64) (con
 	return contents, b.explainDenial(err, "s3:GetObject, and s3:ListBucket to learn that a file does not exist")
 }
 
+func (b *bucket) listFiles(ctx context.Context) (names []string, err error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	err = b.retries.Run(ctx, func() error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if object.Size > 0 {
+				names = append(names, strings.TrimPrefix(object.Key, prefix))
+			}
+		}
+		return ctx.Err() // the iterator ends silently with ctx
+	})
+	return names, b.explainDenial(err, "s3:ListBucket")
+}
+
+func (b *bucket) removeFile(ctx context.Context, name string) error {
+	return b.explainDenial(b.retries.Run(ctx, func() error {
+		return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	}), "s3:DeleteObject")
+}
+
 // explainDenial adds to a refusal which credentials and permissions it concerns.
 func (b *bucket) explainDenial(err error, permissions string) error {
 	response := getS3Response(err)

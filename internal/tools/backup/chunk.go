@@ -55,14 +55,20 @@ func (w *chunkWriter) closeChunk(ctx context.Context) error {
 	if w.open.PairCount == 0 {
 		return nil
 	}
-	chunk, compressed := w.open, zstd.EncodeTo(nil, w.encoded)
-	chunk.Name, chunk.SHA256 = fmt.Sprintf("%s-%04d.chunk", w.namePrefix, len(w.chunks)), computeChecksum(compressed)
+	chunk, compressed := w.compressChunk(fmt.Sprintf("%s-%04d.chunk", w.namePrefix, len(w.chunks)))
 	if err := w.location.createFile(ctx, chunk.Name, compressed); err != nil {
 		return fmt.Errorf("write %s to %v: %w", chunk.Name, w.location, err)
 	}
 	w.addBytes(chunk.DataBytes)
 	w.chunks, w.open, w.encoded = append(w.chunks, chunk), Chunk{}, w.encoded[:0]
 	return nil
+}
+
+// compressChunk returns the open chunk under name.
+func (w *chunkWriter) compressChunk(name string) (chunk Chunk, compressed []byte) {
+	chunk, compressed = w.open, zstd.EncodeTo(nil, w.encoded)
+	chunk.Name, chunk.SHA256 = name, computeChecksum(compressed)
+	return chunk, compressed
 }
 
 // cutField returns nil for rest unless input starts with the field.
@@ -78,13 +84,26 @@ func cutField(input []byte, number protowire.Number) (contents, rest []byte) {
 	return contents, input[tagLength+length:]
 }
 
-func readChunk(ctx context.Context, location Location, chunk Chunk) (pairs []kv.Pair, _ error) {
-	compressed, err := location.readFile(ctx, chunk.Name, maxChunkBytes)
+// readRequiredFile reports a missing file as ErrDamaged.
+func readRequiredFile(ctx context.Context, location Location, name string) ([]byte, error) {
+	contents, err := location.readFile(ctx, name, maxChunkBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, chunk.Name)
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
 	} else if err != nil {
-		return nil, fmt.Errorf("read %s from %v: %w", chunk.Name, location, err)
+		return nil, fmt.Errorf("read %s from %v: %w", name, location, err)
 	}
+	return contents, nil
+}
+
+func readChunk(ctx context.Context, location Location, chunk Chunk) ([]kv.Pair, error) {
+	compressed, err := readRequiredFile(ctx, location, chunk.Name)
+	if err != nil {
+		return nil, err
+	}
+	return decodeChunk(compressed, chunk)
+}
+
+func decodeChunk(compressed []byte, chunk Chunk) (pairs []kv.Pair, _ error) {
 	if computeChecksum(compressed) != chunk.SHA256 {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, chunk.Name)
 	}

@@ -40,8 +40,16 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	if c.stamp, err = client.GetFreshStamp(c.getTimeout()); err != nil {
 		return nil, err
 	}
+	return c.copyDatabase(ctx)
+}
+
+var errRestoring = errors.New("the cluster holds an unfinished restore")
+
+// copyDatabase writes the backup at c.stamp.
+func (c *creation) copyDatabase(ctx context.Context) (*Manifest, error) {
+	client, location := c.client, c.location
 	if c.stamp.CatalogVersion&kv.RestoringFlag != 0 {
-		return nil, errors.New("the cluster holds an unfinished restore")
+		return nil, errRestoring
 	}
 	release, err := client.ProtectSnapshot(c.stamp.Timestamp, c.getTimeout())
 	if err != nil {
@@ -96,13 +104,15 @@ func (c *creation) newOccupiedError() error {
 }
 
 func (c *creation) checkLocationIsFree(ctx context.Context) error {
-	_, err := c.location.readFile(ctx, manifestName, maxManifestBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%v: %w", c.location, err)
+	for _, name := range []string{manifestName, archiveMarkerName} {
+		_, err := c.location.readFile(ctx, name, maxManifestBytes)
+		if err == nil {
+			return c.newOccupiedError()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%v: %w", c.location, err)
+		}
 	}
-	return c.newOccupiedError()
+	return nil
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only

@@ -2,7 +2,8 @@
 // bucket, and restores it into a new cluster.
 //
 // A backup is chunk files and a manifest. The manifest
-// has the checksum of each chunk and of itself, and is written last: without it there is no backup.
+// has the checksum of each chunk and of itself, and is written last: without it there is no backup. A continuous backup
+// adds a log of all commits; see archive.go.
 package backup
 
 import (
@@ -45,6 +46,8 @@ type Manifest struct {
 	Variables    *Variables `json:"variables,omitempty"` // nil if there are none
 	// MinClusterVersion is the cluster version that the contents need, or 0.
 	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
+	// LogSegmentCount is set by Verify and Restore, if so many segments of a continuous backup lead from Chunks to Timestamp.
+	LogSegmentCount int `json:"-"`
 }
 
 // Chunk describes one file of pairs.

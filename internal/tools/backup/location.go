@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,6 +23,26 @@ type Location interface {
 	createFile(ctx context.Context, name string, contents []byte) error
 	// readFile returns fs.ErrNotExist for a missing file, and ErrDamaged for a file of more than maxBytes.
 	readFile(ctx context.Context, name string, maxBytes int64) ([]byte, error)
+	// listFiles returns the names of the files that are not empty. An empty file is one whose creation has not ended.
+	listFiles(ctx context.Context) ([]string, error)
+	// removeFile accepts a missing file.
+	removeFile(ctx context.Context, name string) error
+}
+
+// prefixedLocation is the files of another Location whose names start with prefix. It lists and removes none by itself.
+type prefixedLocation struct {
+	Location
+	prefix string
+}
+
+func (p prefixedLocation) String() string { return fmt.Sprintf("%v/%s*", p.Location, p.prefix) }
+
+func (p prefixedLocation) createFile(ctx context.Context, name string, contents []byte) error {
+	return p.Location.createFile(ctx, p.prefix+name, contents)
+}
+
+func (p prefixedLocation) readFile(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
+	return p.Location.readFile(ctx, p.prefix+name, maxBytes)
 }
 
 // ParseLocation accepts a directory, or s3://BUCKET/PREFIX.
@@ -73,4 +94,29 @@ func (d directory) readFile(_ context.Context, name string, maxBytes int64) ([]b
 		return nil, err
 	}
 	return readAndClose(file, name, maxBytes)
+}
+
+func (d directory) listFiles(context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		info, infoErr := entry.Info()
+		if infoErr != nil && !errors.Is(infoErr, fs.ErrNotExist) {
+			return nil, infoErr
+		}
+		if infoErr == nil && info.Size() > 0 {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d directory) removeFile(_ context.Context, name string) error {
+	err := os.Remove(filepath.Join(string(d), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

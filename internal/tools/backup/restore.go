@@ -30,16 +30,24 @@ const (
 
 var errNotEmpty = errors.New("the cluster is not empty: restore into a new cluster, before any server starts")
 
-// Verify reads a whole backup, and returns an error unless it is complete and unchanged.
+// Verify reads all files that Restore would read, and returns an error unless they are complete and unchanged.
 func Verify(ctx context.Context, location Location, options Options) (*Manifest, error) {
-	manifest, err := readManifest(ctx, location)
+	point, err := options.findRestorePoint(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := manifest.Variables.decrypt(options.VariablesKey); err != nil {
-		return nil, err
+	return point.Manifest, options.verifyFull(ctx, point)
+}
+
+func (o Options) verifyFull(ctx context.Context, point *restorePoint) error {
+	if _, err := point.Variables.decrypt(o.VariablesKey); err != nil {
+		return err
 	}
-	return manifest, options.visitChunks(ctx, "verifying chunks", location, slices.Concat(manifest.Chunks, manifest.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
+	err := o.visitChunks(ctx, "verifying chunks", point.full, slices.Concat(point.Chunks, point.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
+	if point.archive != nil && errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%v: %w; move its %s away to restore from the full backup before it, if there is one", point.full, err, manifestName)
+	}
+	return err
 }
 
 func (o Options) visitChunks(
@@ -62,47 +70,62 @@ type restoration struct {
 	// version is the cluster's catalog version during the restore. The final change of version makes
 	// storage refuse any delayed write of the restore.
 	version uint64
+	// overwrites means that the restore writes some keys more than once, so that a delayed write would be wrong even before its end.
+	overwrites bool
 }
+
+// runMask has the bits of restoration.version that count the runs of a restore that overwrites. Each run thus stops those before it.
+const (
+	runShift = 53
+	runMask  = kv.RestoringFlag - 1<<runShift
+)
 
 // Restore verifies a backup, and then writes it to an empty cluster of any size, whose timestamps
 // continue above the backup's. After an interruption, call it again with the same backup.
 func Restore(ctx context.Context, client *kvclient.Client, location Location, options Options) (*Manifest, error) {
-	manifest, err := readManifest(ctx, location)
+	point, err := options.findRestorePoint(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp}
-	if err := r.checkClusterIsEmpty(manifest); err != nil {
+	manifest := point.Manifest
+	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp, overwrites: len(point.segments) > 0}
+	start, err := client.GetFreshStamp(r.getTimeout())
+	if err != nil {
 		return nil, err
+	}
+	if err := r.checkClusterIsEmpty(manifest, start); err != nil {
+		return nil, err
+	}
+	if r.overwrites || start.CatalogVersion&runMask != 0 {
+		r.version |= (start.CatalogVersion + 1<<runShift) & runMask
 	}
 	if active := client.GetClusterVersion(); active < manifest.MinClusterVersion {
 		return nil, fmt.Errorf("the backup needs cluster version %d, and the cluster has version %d; restore it into a new cluster of this release", manifest.MinClusterVersion, active)
 	}
-	if err := r.checkRetriesAreDetectable(manifest); err != nil {
+	if err := r.checkRetriesAreDetectable(point); err != nil {
 		return nil, err
 	}
-	if _, err := Verify(ctx, location, options); err != nil {
+	if err := options.verifyFull(ctx, point); err != nil {
 		return nil, err
 	}
-	if err := client.ActivateCatalog(0, r.version, r.getTimeout()); errors.Is(err, kv.ErrCatalogChanged) {
+	if err := client.ActivateCatalog(start.CatalogVersion, r.version, r.getTimeout()); errors.Is(err, kv.ErrCatalogChanged) {
 		return nil, errNotEmpty
 	} else if err != nil {
 		return nil, err
 	}
-	if err := r.writeBackup(ctx, location, manifest); err != nil {
+	if err := r.writeBackup(ctx, point); err != nil {
 		return nil, fmt.Errorf("the restore is unfinished; run it again: %w", err)
 	}
 	return manifest, nil
 }
 
 // checkClusterIsEmpty also accepts an unfinished restore of the same backup.
-func (r *restoration) checkClusterIsEmpty(manifest *Manifest) error {
-	stamp, err := r.client.GetFreshStamp(r.getTimeout())
+func (r *restoration) checkClusterIsEmpty(manifest *Manifest, stamp kv.Stamp) error {
 	switch {
-	case err != nil || stamp.CatalogVersion == r.version:
-		return err
+	case stamp.CatalogVersion&^runMask == r.version:
+		return nil
 	case stamp.CatalogVersion&kv.RestoringFlag != 0:
-		return errors.New("the cluster holds an unfinished restore of another backup")
+		return fmt.Errorf("the cluster holds an unfinished restore of another backup, or to another time: timestamp %d", stamp.CatalogVersion%(1<<runShift))
 	case stamp.CatalogVersion != 0 && stamp.CatalogVersion == manifest.CatalogVersion: // the last step of a restore sets it
 		return fmt.Errorf("%w; if this backup was being restored into it, that restore has finished", errNotEmpty)
 	case stamp.CatalogVersion != 0:
@@ -123,9 +146,14 @@ func (r *restoration) checkClusterIsEmpty(manifest *Manifest) error {
 
 // checkRetriesAreDetectable refuses a backup without request records until the id of every request in it is dated in the past.
 // Before that time, the retry of such a request looks like a new request.
-func (r *restoration) checkRetriesAreDetectable(manifest *Manifest) error {
-	safeTime := manifest.getMaxRequestTime()
-	if manifest.hasRequestRecords() || r.AllowsRepeatedRequests || host.GetWallClock().After(safeTime) {
+func (r *restoration) checkRetriesAreDetectable(point *restorePoint) error {
+	if point.maxRequestMillis >= point.RequestFloorMillis && point.maxRequestMillis != 0 && !r.AllowsRepeatedRequests {
+		return fmt.Errorf("the log has no request records, and a client whose clock is ahead has dated a request %s, so its retry could run twice; "+
+			"restore after that time, or pass --allow-repeated-requests to accept that risk",
+			time.UnixMilli(int64(point.maxRequestMillis)).Add(time.Second).UTC().Format(time.RFC3339))
+	}
+	safeTime := point.getMaxRequestTime()
+	if point.hasRequestRecords() || r.AllowsRepeatedRequests || host.GetWallClock().After(safeTime) {
 		return nil
 	}
 	return fmt.Errorf("this backup of format version 1 has no request records, so a retry from a client whose clock is ahead could run its mutation twice; "+
@@ -140,7 +168,8 @@ func (m *Manifest) getMaxRequestTime() time.Time {
 	return time.UnixMicro(int64(m.Timestamp)).Add(maxRequestLead)
 }
 
-func (r *restoration) writeBackup(ctx context.Context, location Location, manifest *Manifest) error {
+func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) error {
+	location, manifest := point.full, point.Manifest
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
@@ -173,9 +202,12 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 		return err
 	}
 	for _, chunk := range manifest.RequestChunks {
-		if err := r.writeRequests(ctx, location, chunk); err != nil {
+		if err := r.writeRequests(ctx, location, chunk, floors.ExpiredMillis); err != nil {
 			return err
 		}
+	}
+	if err := r.replayLog(ctx, point); err != nil {
+		return err
 	}
 	return r.finish(ctx, manifest)
 }
@@ -216,14 +248,19 @@ func splitBatches(pairs []kv.Pair, maxPairCount int) iter.Seq[[]kv.Pair] {
 func (r *restoration) writePairs(ctx context.Context, pairs []kv.Pair) error {
 	for writes := range splitBatches(pairs, batchPairCount) {
 		// The writes depend on no read, so repeating them after an unknown outcome is harmless.
-		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(&kv.Transaction{Writes: writes}, timeout) }); err != nil {
+		transaction := &kv.Transaction{Writes: writes}
+		if r.overwrites { // a delayed attempt conflicts with its repetition
+			transaction.Reads = kv.SpanSet{{Start: writes[0].Key}}
+		}
+		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(transaction, timeout) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk) error {
+// writeRequests omits the records below floorMillis.
+func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk, floorMillis uint64) error {
 	pairs, err := readChunk(ctx, location, chunk)
 	if err != nil {
 		return err
@@ -235,6 +272,7 @@ func (r *restoration) writeRequests(ctx context.Context, location Location, chun
 				return err
 			}
 		}
+		transaction.Requests = slices.DeleteFunc(transaction.Requests, func(request kv.Request) bool { return r.overwrites && request.TimeMillis < floorMillis })
 		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(transaction, timeout) }); err != nil {
 			return err
 		}
@@ -249,7 +287,7 @@ func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) er
 		return err
 	}
 	if stamp.CatalogVersion != r.version {
-		return errors.New("another restore has finished meanwhile")
+		return errors.New("another restore has started or finished meanwhile")
 	}
 	transaction := *contents
 	transaction.Snapshot, transaction.Priority = stamp, kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}

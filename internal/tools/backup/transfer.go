@@ -33,6 +33,8 @@ type Options struct {
 	RemovalPause time.Duration
 	// VariablesKey encrypts and decrypts the values of variables. If it is empty, they are neither copied nor restored.
 	VariablesKey string
+	// Time is the time of a continuous backup that Verify and Restore use, in a form of kv.ParseTime. It is empty for the newest.
+	Time string
 	// OnProgress is called, one call at a time, whenever a part of a phase is done. It may be nil.
 	OnProgress func(Progress)
 }
@@ -45,6 +47,14 @@ type Progress struct {
 }
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
+
+func (o Options) getConcurrency() int { return cmp.Or(o.Concurrency, DefaultConcurrency) }
+
+// runSilently is runPhase without reports of progress.
+func (o Options) runSilently(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
+	o.OnProgress = nil
+	return o.runPhase(ctx, "", count, func(ctx context.Context, index int, _ func(int64)) error { return task(ctx, index) })
+}
 
 // runPhase calls task for each index below count, until one fails. A task reports its bytes to addBytes.
 func (o Options) runPhase(
@@ -61,7 +71,7 @@ func (o Options) runPhase(
 		}
 	}
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(cmp.Or(o.Concurrency, DefaultConcurrency))
+	tasks.SetLimit(o.getConcurrency())
 	for index := 0; index < count && taskContext.Err() == nil; index++ {
 		tasks.Go(func() error {
 			err := task(taskContext, index, func(dataBytes int64) { report(0, dataBytes) })

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -19,7 +22,17 @@ const locationHelp = "LOCATION is a directory, or s3://BUCKET/PREFIX with --s3-e
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup LOCATION", Short: "Copy the whole database, as of one timestamp, while it runs"}
+	var continuous continuousFlags
+	continuous.register(command)
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
+		if continuous.isSet {
+			return continuous.run(session, location, options)
+		}
+		for _, name := range []string{"retention", "full-interval", "segment-interval"} {
+			if isArgument(command, name) {
+				return fmt.Errorf("--%s needs --continuous", name)
+			}
+		}
 		manifest, err := backup.Create(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Backed up %s to %v.", describeBackup(manifest), location)
@@ -35,11 +48,15 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore LOCATION", Short: "Verify a backup, and write it to a new cluster on which no server has started"}
 	command.Annotations = map[string]string{newClusterAnnotation: ""}
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
-	allowsRepeatedRequests := command.Flags().Bool("allow-repeated-requests", false, "restore a backup of format version 1 that is under 24 hours old, although a retried mutation could then run twice")
+	allowsRepeatedRequests := command.Flags().Bool("allow-repeated-requests", false, "restore although the retry of a mutation from a client whose clock is ahead could run twice")
+	timeText := command.Flags().String("at", "", "of a continuous backup, the time to restore: a timestamp, RFC 3339, or a duration such as -20m (default: the newest)")
 	removalPause := command.Flags().Duration("removal-pause", backup.DefaultRemovalPause, "how long export --at can still read the restored rows that have expired since the backup")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
 		if *removalPause <= 0 {
 			return fmt.Errorf("--removal-pause must be positive, got %v", *removalPause)
+		}
+		if options.Time = *timeText; options.Time == "" && command.Flags().Changed("at") {
+			return errors.New("--at is empty; omit it to restore the newest time")
 		}
 		if *isVerifyOnly {
 			manifest, err := backup.Verify(command.Context(), location, options)
@@ -97,5 +114,8 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 
 func describeBackup(manifest *backup.Manifest) string {
 	pairCount, dataBytes := manifest.GetTotals()
+	if manifest.LogSegmentCount > 0 {
+		return fmt.Sprintf("%d keys (%s) and %s, as of timestamp %d", pairCount, humanize.IBytes(uint64(dataBytes)), english.Plural(manifest.LogSegmentCount, "log segment", ""), manifest.Timestamp)
+	}
 	return fmt.Sprintf("%d keys (%s) as of timestamp %d", pairCount, humanize.IBytes(uint64(dataBytes)), manifest.Timestamp)
 }

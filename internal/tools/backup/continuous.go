@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/readset/readset/internal/cluster/changelog"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+)
+
+// The defaults of ContinuousOptions.
+const (
+	DefaultRetention       = 7 * 24 * time.Hour
+	DefaultFullInterval    = 24 * time.Hour
+	DefaultSegmentInterval = time.Second
+)
+
+// maintenanceInterval is how often the archive is listed, to learn whether a full backup or a removal is due.
+const maintenanceInterval = 10 * time.Minute
+
+// ContinuousOptions configures RunContinuous. Logger is required.
+type ContinuousOptions struct {
+	Options
+	// Retention is how far back a restore stays possible.
+	Retention time.Duration
+	// FullInterval is the time between full backups, which bounds the log that a restore applies.
+	FullInterval time.Duration
+	// SegmentInterval is the time between segments, which is about what a loss of the cluster loses.
+	SegmentInterval time.Duration
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer // may be nil
+}
+
+// continuousBackup is one run of RunContinuous. One task writes the log, and another the full backups.
+type continuousBackup struct {
+	ContinuousOptions
+	client   *kvclient.Client
+	location Location
+	// logEnd is the timestamp from which the next segment continues, and logStart the last at which a new log started, or 0.
+	logEnd, logStart atomic.Uint64
+	// logStarted tells the task of the full backups of a new logStart.
+	logStarted chan struct{}
+	// completeTime is a time at which the end of the log was current.
+	completeTime atomic.Pointer[time.Time]
+	isRestorable atomic.Bool
+}
+
+// RunContinuous writes a cluster's commits to an archive until ctx ends, with a full backup from time to time. It continues
+// where an earlier call ended, on any machine. Once it has started, it logs and retries every failure.
+func RunContinuous(ctx context.Context, client *kvclient.Client, location Location, options ContinuousOptions) error {
+	b := &continuousBackup{ContinuousOptions: options, client: client, location: location, logStarted: make(chan struct{}, 1)}
+	b.completeTime.Store(new(time.Now()))
+	if err := checkVariablesKey(options.VariablesKey); err != nil {
+		return err
+	}
+	if err := b.claimLocation(ctx); err != nil {
+		return err
+	}
+	log := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: xxh3.HashString(location.String())}}
+	if err := log.resume(ctx); err != nil {
+		return err
+	}
+	if options.Registerer != nil {
+		b.registerMetrics()
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		b.repeatStep(ctx, "writing the log", min(b.SegmentInterval, maintenanceInterval), nil, log.writeSegment)
+	})
+	b.repeatStep(ctx, "the full backup or the removal of old files", min(b.FullInterval, maintenanceInterval), b.logStarted, b.maintainArchive)
+	tasks.Wait()
+	return nil
+}
+
+// repeatStep starts step once in each interval, and after each signal. After a failure it backs off, up to a minute.
+func (b *continuousBackup) repeatStep(ctx context.Context, activity string, interval time.Duration, signal <-chan struct{}, step func(context.Context) error) {
+	for failureCount := 0; ctx.Err() == nil; {
+		startTime := time.Now()
+		err := step(ctx)
+		delay := interval - time.Since(startTime)
+		if err == nil {
+			failureCount = 0
+		} else if ctx.Err() == nil {
+			delay, failureCount = min(retryDelay<<min(failureCount, 11), time.Minute), failureCount+1
+			b.Logger.Error(activity+" has failed, and will be retried", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-signal:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// claimLocation refuses a location that holds anything but an archive of this cluster. The log of a restored cluster would
+// otherwise continue the log of its original.
+func (b *continuousBackup) claimLocation(ctx context.Context) error {
+	status, err := b.client.GetStatus(b.getTimeout())
+	if err = cmp.Or(err, changelog.CheckClusterVersion(b.client)); err != nil {
+		return err
+	}
+	switch _, err := b.location.readFile(ctx, manifestName, maxManifestBytes); {
+	case err == nil:
+		return fmt.Errorf("%v holds a single backup; choose a new location", b.location)
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%v: %w", b.location, err)
+	}
+	marker := fmt.Appendf(nil, "{\"clusterId\":\"%016x\"}\n", status.Info.ClusterId)
+	if err := b.location.createFile(ctx, archiveMarkerName, marker); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	existing, err := b.location.readFile(ctx, archiveMarkerName, maxManifestBytes)
+	switch {
+	case err != nil || bytes.Equal(existing, marker):
+		return err
+	case len(existing) == 0: // its creation was interrupted
+		return cmp.Or(b.location.removeFile(ctx, archiveMarkerName), b.location.createFile(ctx, archiveMarkerName, marker))
+	}
+	return fmt.Errorf("%v holds the continuous backup of another cluster; choose a new location", b.location)
+}
+
+// maintainArchive takes a full backup if the newest is old or the log does not continue it, and removes what is beyond Retention.
+func (b *continuousBackup) maintainArchive(ctx context.Context) error {
+	logStart, logEnd := b.logStart.Load(), b.logEnd.Load() // the listing may miss later segments
+	stamp, err := b.client.GetFreshStamp(b.getTimeout())
+	if err != nil {
+		return err
+	}
+	files, err := listArchive(ctx, b.location)
+	if err != nil {
+		return err
+	}
+	full := files.findFull(stamp.Timestamp)
+	_, end, _ := files.findChain(full, logEnd)
+	b.isRestorable.Store(full != 0 && end >= logEnd)
+	if !b.isRestorable.Load() || full <= kv.SubtractDuration(stamp.Timestamp, b.FullInterval) {
+		c := &creation{Options: b.Options, client: b.client, location: getFullLocation(b.location, stamp.Timestamp), stamp: stamp, id: rand.Uint64()}
+		manifest, err := c.copyDatabase(ctx)
+		if err != nil {
+			return err
+		}
+		b.isRestorable.Store(b.logStart.Load() == logStart)
+		b.Logger.Info("a full backup has finished", "timestamp", stamp.Timestamp, "omitted_variables", manifest.ListOmittedVariables(b.VariablesKey))
+	}
+	for _, name := range files.listExpiredFiles(kv.SubtractDuration(stamp.Timestamp, b.Retention)) {
+		if err := b.location.removeFile(ctx, name); err != nil {
+			return fmt.Errorf("remove %s from %v: %w", name, b.location, err)
+		}
+	}
+	return nil
+}
+
+func (b *continuousBackup) registerMetrics() {
+	b.Registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_backup_lag_seconds", Help: "Age of the newest time up to which the log of the continuous backup is complete.",
+	}, func() float64 { return time.Since(*b.completeTime.Load()).Seconds() }))
+	b.Registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_backup_restorable", Help: "1 if the log continues a finished full backup without a gap.",
+	}, func() float64 {
+		if b.isRestorable.Load() {
+			return 1
+		}
+		return 0
+	}))
+}

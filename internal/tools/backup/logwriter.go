@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/changelog"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/variablestore"
+)
+
+// maxIdleSegmentLength is how long the log of a cluster without writes goes without a segment.
+const maxIdleSegmentLength = 10 * time.Second
+
+// logWriter appends segments to an archive.
+type logWriter struct {
+	*continuousBackup
+	hold changelog.Hold
+	// end is the end of the log, and lastName the segment that ends there, if any.
+	end      kv.Stamp
+	lastName string
+}
+
+// resume finds the end of the log, or starts a new log.
+func (w *logWriter) resume(ctx context.Context) error {
+	files, err := listArchive(ctx, w.location)
+	if err != nil {
+		return err
+	}
+	last := files.findLastSegment()
+	if last.to == 0 {
+		return w.startLog()
+	}
+	header, _, err := readSegment(ctx, w.location, last)
+	if errors.Is(err, ErrDamaged) {
+		w.Logger.Error("the log cannot continue, so a new log and a full backup start", "error", err)
+		return w.startLog()
+	} else if err != nil {
+		return err
+	}
+	w.end, w.lastName = kv.Stamp{Timestamp: header.To, CatalogVersion: header.CatalogVersion}, last.getName()
+	w.logEnd.Store(header.To)
+	w.Logger.Info("continuing the log", "timestamp", header.To)
+	return nil
+}
+
+// startLog starts a log at a fresh stamp. A full backup follows.
+func (w *logWriter) startLog() error {
+	stamp, err := w.client.GetFreshStamp(w.getTimeout())
+	if err != nil {
+		return err
+	}
+	if stamp.CatalogVersion&kv.RestoringFlag != 0 {
+		return errRestoring
+	}
+	w.end, w.lastName = stamp, ""
+	w.logEnd.Store(stamp.Timestamp)
+	w.logStart.Store(stamp.Timestamp)
+	w.isRestorable.Store(false)
+	select {
+	case w.logStarted <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// writeSegment extends the log up to a fresh stamp.
+func (w *logWriter) writeSegment(ctx context.Context) error {
+	startTime := time.Now()
+	to, err := w.client.GetFreshStamp(w.getTimeout())
+	if err != nil {
+		return err
+	}
+	if to.Timestamp <= w.end.Timestamp {
+		return fmt.Errorf("the log ends at %d, and the cluster is only at %d: it may run on older copies of its disks; choose a new location", w.end.Timestamp, to.Timestamp)
+	}
+	if endTime := startTime.Add(-time.Duration(to.Timestamp-w.end.Timestamp) * time.Microsecond); startTime.Sub(endTime) > 2*maxIdleSegmentLength {
+		w.completeTime.Store(&endTime) // as after a restart
+	}
+	if err := w.hold.Advance(w.end.Timestamp, w.getTimeout()); err != nil {
+		return err
+	}
+	err = w.copyChanges(ctx, to)
+	if errors.Is(err, kv.ErrSnapshotTooOld) {
+		w.Logger.Error("storage no longer keeps the commits that follow the log. The times from its end to the next full backup cannot be restored", "timestamp", w.end.Timestamp)
+		return w.startLog()
+	}
+	if err == nil {
+		w.completeTime.Store(&startTime)
+	}
+	return err
+}
+
+func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
+	segment := segmentRange{w.end.Timestamp, to.Timestamp}
+	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, CatalogVersion: to.CatalogVersion}
+	writer := chunkWriter{location: w.location, namePrefix: fmt.Sprintf("%s-%016x", segment.getPrefix(), rand.Uint64()), addBytes: func(int64) {}}
+	scan, isIdle := changelog.NewScan(w.client, []kv.Span{kv.KeySpace}, segment.from, segment.to), to.CatalogVersion == w.end.CatalogVersion
+	for !scan.IsDone() {
+		var versions []changelog.Version
+		if err := w.retryRequest(ctx, func(timeout time.Duration) (err error) {
+			versions, err = scan.ReadPage(timeout)
+			return err
+		}); err != nil {
+			return err
+		}
+		for _, version := range versions {
+			isIdle = false
+			if variablestore.Span.Contains(version.Key) { // a secret
+				header.VariablesTimestamp = min(cmp.Or(header.VariablesTimestamp, version.Timestamp), version.Timestamp)
+			} else if err := writer.addPair(ctx, encodeVersion(version)); err != nil {
+				return err
+			}
+		}
+	}
+	if isIdle && segment.to-segment.from < kv.Timestamp(maxIdleSegmentLength.Microseconds()) {
+		return nil
+	}
+	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, scan.MaxRequestMillis, w.client.GetClusterVersion()
+	if err := w.describeCatalog(ctx, header, to); err != nil {
+		return err
+	}
+	var tail []byte
+	header.Tail, tail = writer.compressChunk(segment.getName())
+	contents, err := encodeSegment(header, tail)
+	if err != nil {
+		return err
+	}
+	if err := w.location.createFile(ctx, segment.getName(), contents); err != nil {
+		return fmt.Errorf("write %s to %v: %w", segment.getName(), w.location, err)
+	}
+	w.end, w.lastName = to, segment.getName()
+	w.logEnd.Store(to.Timestamp)
+	return nil
+}
+
+// describeCatalog adds to header the deploys and the variables of the segment that ends at to.
+func (w *logWriter) describeCatalog(ctx context.Context, header *segmentHeader, to kv.Stamp) error {
+	if header.VariablesTimestamp != 0 {
+		var manifest Manifest
+		if err := (&creation{Options: w.Options, client: w.client, stamp: to}).addVariables(ctx, &manifest); err != nil {
+			return err
+		}
+		header.Variables = manifest.Variables
+	}
+	activations, err := catalog.ListActivations(w.client, w.end, to)
+	if err != nil || len(activations) == 0 {
+		return err
+	}
+	for _, stamp := range activations {
+		header.Activations = append(header.Activations, activation(stamp))
+	}
+	status, err := w.client.GetStatus(w.getTimeout())
+	header.HasLifetimes = status.GetInfo().GetIsClockGuarded()
+	return err
+}
