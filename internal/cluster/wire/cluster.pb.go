@@ -1770,9 +1770,9 @@ type Status struct {
 	Info             *ClusterInfo           `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Timestamp        uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // the newest issued
 	Stores           []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	Regions          []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                                 // the system region, then by start key
-	UpgradeBlocker   string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"`             // why the cluster version is below the latest that the leader supports, for operators
-	ClockErrorMillis int64                  `protobuf:"zigzag64,30,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"` // how far the time of day is ahead of a guarded oracle
+	Regions          []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                               // the system region, then by start key
+	UpgradeBlocker   string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"`           // why the cluster version is below the latest that the leader supports, for operators
+	ClockErrorMillis int64                  `protobuf:"varint,30,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"` // how far the time of day is ahead of a guarded oracle
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2084,7 +2084,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\x03 \x03(\v2\x14.readset.StoreStatusR\x06stores\x12/\n" +
 	"\aregions\x18\x04 \x03(\v2\x15.readset.RegionReportR\aregions\x12'\n" +
 	"\x0fupgrade_blocker\x18\x05 \x01(\tR\x0eupgradeBlocker\x12,\n" +
-	"\x12clock_error_millis\x18\x1e \x01(\x12R\x10clockErrorMillis\"\x90\x01\n" +
+	"\x12clock_error_millis\x18\x1e \x01(\x03R\x10clockErrorMillis\"\x90\x01\n" +
 	"\vStoreStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.readset.StoreRecordR\x06record\x12%\n" +
 	"\x0esilence_millis\x18\x02 \x01(\x04R\rsilenceMillis\x12,\n" +

@@ -2132,7 +2132,7 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.ClockErrorMillis != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockErrorMillis)<<1)^uint64((m.ClockErrorMillis>>63))))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorMillis))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2889,7 +2889,7 @@ func (m *Status) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClockErrorMillis != 0 {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockErrorMillis))
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockErrorMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6520,7 +6520,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockErrorMillis", wireType)
 			}
-			var v uint64
+			m.ClockErrorMillis = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6530,13 +6530,11 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				m.ClockErrorMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockErrorMillis = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,7 +102,7 @@ func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: NewRegion(c.SystemRegion), Stores: convertAll(c.Stores, NewStoreRecord), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, newSnapshotProtection), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
-		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount,
+		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount, IsClockGuarded: c.IsClockGuarded,
 	}
 }
 
@@ -112,7 +112,7 @@ func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: c.SystemRegion.ToWire(), Stores: convertAll(c.Stores, (*StoreRecord).toWire), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, (*SnapshotProtection).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
-		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount,
+		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount, IsClockGuarded: c.IsClockGuarded,
 	}
 }
 

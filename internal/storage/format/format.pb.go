@@ -3523,6 +3523,7 @@ type ClusterInfo struct {
 	ActiveVersion          uint32                 `protobuf:"varint,16,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	RequiredVersion        uint32                 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	RelayCount             uint32                 `protobuf:"varint,18,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	IsClockGuarded         bool                   `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -3646,6 +3647,13 @@ func (x *ClusterInfo) GetRelayCount() uint32 {
 		return x.RelayCount
 	}
 	return 0
+}
+
+func (x *ClusterInfo) GetIsClockGuarded() bool {
+	if x != nil {
+		return x.IsClockGuarded
+	}
+	return false
 }
 
 type LegacyPreparedTransaction struct {
@@ -4252,7 +4260,7 @@ const file_format_proto_rawDesc = "" +
 	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
 	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\x12(\n" +
-	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\xde\x04\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\x88\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -4270,7 +4278,8 @@ const file_format_proto_rawDesc = "" +
 	"\x0eactive_version\x18\x10 \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12\x1f\n" +
 	"\vrelay_count\x18\x12 \x01(\rR\n" +
-	"relayCount\"r\n" +
+	"relayCount\x12(\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"r\n" +
 	"\x19LegacyPreparedTransaction\x127\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1d.readset.format.LegacyPrepareR\aprepare\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xfb\x02\n" +

@@ -1308,6 +1308,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
 	r.RelayCount = m.RelayCount
+	r.IsClockGuarded = m.IsClockGuarded
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -4776,6 +4777,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsClockGuarded {
+		i--
+		if m.IsClockGuarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RelayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
 		i--
@@ -6613,6 +6626,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.RelayCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
+	}
+	if m.IsClockGuarded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14876,6 +14892,26 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClockGuarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

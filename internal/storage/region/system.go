@@ -48,11 +48,9 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 		ClusterId: system.ClusterId, SystemTerm: term, Version: s.GetClusterInfoVersion(), SystemLeaderAddress: leaderAddress,
 		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
 		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
-		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion,
+		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion, IsClockGuarded: system.IsClockGuarded,
 	}
-	converted := info.ToWire()
-	converted.IsClockGuarded = system.IsClockGuarded
-	return converted
+	return info.ToWire()
 }
 
 // GetClusterInfoVersion returns a number that rises with every change that NewClusterInfo shows.
