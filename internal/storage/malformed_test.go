@@ -168,6 +168,8 @@ func (g generator) drawValue(field protoreflect.FieldDescriptor, empty protorefl
 		return protoreflect.ValueOf(protoreflect.EnumNumber(g.IntN(12) - 1))
 	case protoreflect.Int32Kind:
 		return protoreflect.ValueOf(g.Int32N(30) - 2)
+	case protoreflect.Int64Kind:
+		return protoreflect.ValueOfInt64(g.Int64())
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOf(drawOne[uint32](g.Rand, 1, 1, 2, 100, math.MaxUint32))
 	case protoreflect.FloatKind:
@@ -205,6 +207,9 @@ func TestRandomMessagesOfEveryKindDoNoHarm(t *testing.T) {
 				if request := message.GetSystemRequest(); request.GetJoin() != nil || request.GetSetStoreState() != nil ||
 					message.GetRemovalNotice() != nil || message.GetOperation() != nil || message.GetPeerBatch().GetHeard() != nil {
 					message.ClusterId++
+				}
+				if watermarks := message.GetWatermarks(); watermarks != nil {
+					watermarks.AbsorbedRegionIds = nil // a removal notice
 				}
 				c.deliver(drawOne(g.Rand, 0, 0, 1), "nowhere", message)
 				c.sleep(time.Millisecond)
