@@ -24,6 +24,7 @@ type socket struct {
 func newSocket(connection net.Conn, config *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socket {
 	raw := &rawSocket{Conn: connection}
 	raw.raw, _ = connection.(*net.TCPConn).SyscallConn() // fails only for a zero TCPConn
+	shortenRetransmissions(raw.raw)
 	if config == nil {
 		return &socket{Conn: raw, raw: raw}
 	}
