@@ -31,7 +31,8 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	if time.Since(c.lastPingTime) >= keepaliveInterval && c.hasLapsed() {
 		c.sendPing()
 	}
-	if !isSilentFor(maxStaleness / 2) {
+	// After a stall of this process, the timeout may precede the notice of waiting bytes, which the second read finds.
+	if !isSilentFor(maxStaleness/2) || !isSilentFor(time.Millisecond) {
 		return count, err
 	}
 	c.sendPing()
@@ -39,7 +40,7 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	defer endSilence()
 	isPingOverdue := make(chan struct{})
 	go c.leaveSilentServer(silence, isPingOverdue)
-	if !isSilentFor(hedgeDelay + repairRoundTripCount*time.Duration(c.client.roundTrip.Load())) { // also finds the waiting bytes if this process was the one that stalled
+	if !isSilentFor(hedgeDelay + repairRoundTripCount*time.Duration(c.client.roundTrip.Load())) {
 		return count, err
 	}
 	close(isPingOverdue)

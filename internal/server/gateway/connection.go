@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -41,7 +40,6 @@ type connection struct {
 	isSuspended, hasIdentityTimer bool
 
 	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
-	lastPongTime   atomic.Int64 // the same, and the highest value once the connection is released
 	moveTime       atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure
 	uploadDeadline atomic.Int64 // see isUploading
 	eventCount     atomic.Int64 // see recordEvent
@@ -135,7 +133,6 @@ func (c *connection) open(stream net.Conn) error {
 func (c *connection) release(retainsSocket bool) {
 	g := c.gateway
 	c.closeSubscriptions()
-	c.lastPongTime.Store(math.MaxInt64)
 	c.reader, c.deferredLines = protocol.LineReader{}, nil
 	c.memory.Release(&c.inputCharge)
 	g.sockets.removeConnection(c)
@@ -162,7 +159,7 @@ func (c *connection) HandlePing(payload []byte) {
 }
 
 // HandlePong implements protocol.LineHandler.
-func (c *connection) HandlePong() { c.lastPongTime.Store(int64(c.gateway.getTime())) }
+func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {

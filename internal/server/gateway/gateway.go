@@ -203,7 +203,8 @@ func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepti
 // server; it closes those that await a reply, and ends event streams. Other HTTP callers, which know no other server, may still
 // wait for storage to return.
 func (g *Gateway) SetIsolated(isIsolated bool) {
-	if g.isIsolated.Store(isIsolated); isIsolated {
+	g.isIsolated.Store(isIsolated)
+	if g.isEvicting() {
 		g.evictConnections(g.getTime())
 	}
 }

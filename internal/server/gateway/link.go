@@ -23,11 +23,13 @@ func (g *Gateway) pingClient(now time.Duration) sentPing {
 	c.queueControlFrame(ws.NewPingFrame(nil))
 	caller := getCallerKey(c.principal, c.socket.RemoteAddr().String())
 	c.flushAndUnlock()
-	return sentPing{c, caller, now}
+	_, writtenCount := c.socket.countBytes()
+	return sentPing{c, caller, now, writtenCount}
 }
 
 // pingLog measures the delay of the link to the clients, by one ping per membership.SampleInterval. The pings wait behind the pushes,
-// in the kernel and in the network.
+// in the kernel and in the network. TCP's acknowledgment counts as the answer, since a pong also waits for the client's process,
+// and would do so on any server.
 type pingLog struct {
 	pings fifo.Queue[sentPing]
 }
@@ -36,6 +38,15 @@ type sentPing struct {
 	connection *connection // nil if it has answered, or none was pinged
 	caller     budget.CallerKey
 	time       time.Duration
+	endOffset  uint64 // in the bytes of the socket
+}
+
+func (p *sentPing) isAnswered() bool {
+	if p.connection == nil {
+		return true
+	}
+	acknowledgedCount, writtenCount := p.connection.socket.countBytes()
+	return acknowledgedCount >= p.endOffset || writtenCount == 0
 }
 
 func (l *pingLog) add(ping sentPing) {
@@ -50,7 +61,7 @@ func (l *pingLog) add(ping sentPing) {
 func (l *pingLog) measureDelay(now time.Duration, callerCount int) (delay time.Duration) {
 	pings, unansweredCount, lateCallers := l.pings.GetElements(), 0, map[budget.CallerKey]bool{}
 	for index, ping := range slices.Backward(pings) {
-		if ping.connection == nil || time.Duration(ping.connection.lastPongTime.Load()) >= ping.time {
+		if ping.isAnswered() {
 			pings[index].connection = nil
 			continue
 		}

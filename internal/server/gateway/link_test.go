@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -13,13 +14,17 @@ import (
 
 func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
 	const pingCount = 100
+	s := startServer(t, newStore())
+	s.dial()
+	c := s.registry.listConnections()[0]
 	for answeredStride, expectedDelay := range map[int]time.Duration{1: 0, 2: membership.SampleInterval, 5: (pingCount - 1) * membership.SampleInterval} {
 		var pings pingLog
 		for index := range pingCount {
-			c, now := new(connection), time.Duration(1+index)*membership.SampleInterval
-			if pings.add(sentPing{c, budget.CallerKey{Name: fmt.Sprint(index)}, now}); index%answeredStride == 0 {
-				c.lastPongTime.Store(int64(now))
+			ping := sentPing{c, budget.CallerKey{Name: fmt.Sprint(index)}, time.Duration(1+index) * membership.SampleInterval, math.MaxUint64}
+			if index%answeredStride == 0 {
+				ping.endOffset = 0
 			}
+			pings.add(ping)
 		}
 		require.InDelta(t, expectedDelay, pings.measureDelay((pingCount+1)*membership.SampleInterval, pingCount), float64(2*membership.SampleInterval), answeredStride)
 	}

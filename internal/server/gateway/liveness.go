@@ -129,11 +129,14 @@ func (g *Gateway) monitorLiveness() {
 		g.lowPriorityFlushes.expediteLateFlushes(now)
 		g.heartbeatFlushes.expediteLateFlushes(now)
 		g.closeRetainedSockets()
-		if g.isIsolated.Load() {
+		if g.isEvicting() {
 			g.evictConnections(now)
 		}
 	}
 }
+
+// isEvicting waits while clients follow their move lines, since a drain would make them abandon their dials and start again.
+func (g *Gateway) isEvicting() bool { return g.isIsolated.Load() && !g.plan.Load().IsShedding }
 
 // evictConnections drains all connections of an isolated server at once. It ends those with a request
 // in flight, whose clients would otherwise stay for a reply that this server cannot give.
@@ -164,7 +167,7 @@ func (c *connection) queueDrain(now time.Duration) {
 func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Duration, isOpen bool) {
 	timeouts := &c.gateway.timeouts
 	readSilence := now - time.Duration(c.lastReadTime.Load())
-	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
+	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isEvicting()
 	c.mutex.Lock()
 	interval, maxSilence := c.gateway.getHeartbeatInterval(&c.lease), max(timeouts.Silence, c.lease.scaleTimeout(timeouts.Silence))
 	if min(readSilence, now-c.lastAcceptTime) >= maxSilence { // a ping waits behind the backlog

@@ -26,8 +26,9 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
+		linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers())
 		sample := membership.Sample{
-			Delay:     max(delays.Feed+delays.Pool, pings.measureDelay(now, g.config.Memory.CountCallers())),
+			Delay: max(delays.Feed+delays.Pool, linkDelay), BusyDelay: max(delays.Pool, linkDelay),
 			LoadDelay: delays.Load, ConnectionCount: g.CountConnections(),
 		}
 		pings.add(g.pingClient(now))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/membership"
@@ -24,40 +26,66 @@ func (s *testServer) countMoveRequests(reason string) int {
 	return int(testutil.ToFloat64(s.metrics.moveRequests.WithLabelValues(reason)))
 }
 
-func TestServerWhosePingsGoUnansweredIsLate(t *testing.T) {
-	s, _ := startLateServer(t, newStore())
-	for index := range 4 * minPingedCount {
-		socket := s.dial() // it answers pings only while it receives
-		socket.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(t, fmt.Sprint("user-", index), time.Hour)))
-		socket.expect(protocol.TypeAuthenticated)
-	}
-	waitUntil(t, func() bool { return s.plan.Load().Delay >= membership.LateDelay })
+// dialCongested returns once the client's window is full, so that TCP acknowledges no ping.
+func (s *testServer) dialCongested(token string) {
+	socket := s.dial()
+	socket.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, token))
+	socket.expect(protocol.TypeAuthenticated)
+	socket.send(formatSubscribe(1, "keys:get", "large"))
+	waitUntil(s.t, func() bool {
+		return !slices.ContainsFunc(s.registry.listConnections(), func(c *connection) bool { return !c.socket.hasBacklog() })
+	})
 }
 
-func TestServerWhoseOnlyCallerAnswersNoPingIsLate(t *testing.T) {
-	for _, token := range []string{"", signToken(t, "service", time.Hour)} { // anonymous sockets of one address are one caller too
-		s, _ := startLateServer(t, newStore())
-		for range 4 * minPingedCount {
-			socket := s.dial()
-			socket.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, token))
-			socket.expect(protocol.TypeAuthenticated)
-		}
-		waitUntil(t, func() bool { return s.plan.Load().Delay >= membership.LateDelay })
+func newStoreWithLargeValue() *kvtest.Store {
+	store := newStore()
+	store.Write(kv.Pair{Key: getStorageKey("large"), Value: []byte(`"` + strings.Repeat("x", 512<<10) + `"`)})
+	return store
+}
+
+func TestServerWhosePingsAreNotAcknowledgedIsLate(t *testing.T) {
+	t.Parallel()
+	for name, getToken := range map[string]func(index int) string{
+		"many users":  func(index int) string { return signToken(t, fmt.Sprint("user-", index), time.Hour) },
+		"one user":    func(int) string { return signToken(t, "service", time.Hour) },
+		"one address": func(int) string { return "" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := startLateServer(t, newStoreWithLargeValue())
+			for index := range 4 * minPingedCount {
+				s.dialCongested(getToken(index))
+			}
+			waitUntil(t, func() bool { return s.plan.Load().Delay >= membership.LateDelay })
+		})
 	}
 }
 
-func TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate(t *testing.T) {
-	s := startServer(t, newStore())
-	for range 2 * minPingedCount {
-		s.dial()
-	}
-	waitUntil(t, func() bool { return s.registry.countConnections() == 2*minPingedCount })
-	var pings pingLog
-	now := s.getTime()
-	for range 2 * minPingedCount {
+// pingAll returns the log of one ping to each of clientCount clients, and the time of the last.
+func (s *testServer) pingAll(clientCount int) (pings *pingLog, now time.Duration) {
+	pings, now = new(pingLog), s.getTime()
+	for range clientCount {
 		now += membership.SampleInterval
 		pings.add(s.pingClient(now))
 	}
+	return pings, now
+}
+
+func TestClientsWhoseProcessesAreStalledDoNotMakeAServerLate(t *testing.T) {
+	s := startServer(t, newStore())
+	for range 2 * minPingedCount {
+		s.dial() // it reads nothing more, and so sends no pong
+	}
+	pings, now := s.pingAll(2 * minPingedCount)
+	waitUntil(t, func() bool { return pings.measureDelay(now, 1) == 0 })
+}
+
+func TestCongestedSocketsOfOneCallerDoNotMakeAServerLate(t *testing.T) {
+	s := startServer(t, newStoreWithLargeValue())
+	for range 2 * minPingedCount {
+		s.dialCongested("")
+	}
+	pings, now := s.pingAll(2 * minPingedCount)
+	require.GreaterOrEqual(t, pings.measureDelay(now, s.config.Memory.CountCallers()), membership.LateDelay)
 	other := s.dial() // a single other caller, which has not been pinged
 	other.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(t, "other", time.Hour)))
 	other.expect(protocol.TypeAuthenticated)
@@ -169,4 +197,16 @@ func TestFailingServerRetainsTheSocketsOfLeavingAndRefusedClientsUntilItRecovers
 	waitUntil(t, func() bool { return countRetained() == 2 })
 	s.SetIsolated(false)
 	waitUntil(t, func() bool { return len(s.descriptors.semaphore) <= 1 }) // a pending Accept holds one
+}
+
+func TestIsolatedServerDrainsNoClientWhileTheyFollowMoves(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := s.dial()
+	s.plan.Store(&membership.Plan{IsShedding: true})
+	s.SetIsolated(true)
+	s.registry.listConnections()[0].checkLiveness(s.getTime(), 0)
+	socket.send(`{"type":"authenticate","token":""}`)
+	socket.expect(protocol.TypeAuthenticated)
+	s.plan.Store(&membership.Plan{})
+	socket.expect(protocol.TypeDrain)
 }

@@ -161,6 +161,18 @@ func (s *socket) growBacklog(byteCount int) {
 	}
 }
 
+// countBytes returns how many bytes of a detached socket the peer has acknowledged, and how many were written. Both are 0 after Close.
+func (s *socket) countBytes() (acknowledgedCount, writtenCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	info, infoErr := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	queuedCount, queueErr := unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // an acknowledgment between the calls lowers the sum
+	if infoErr != nil || queueErr != nil {
+		return 0, 0
+	}
+	return info.Bytes_acked, info.Bytes_acked + uint64(queuedCount+len(s.backlog))
+}
+
 func (s *socket) hasBacklog() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -29,6 +29,8 @@ const (
 type Sample struct {
 	// Delay is that of every push of this server, whatever its clients read.
 	Delay time.Duration
+	// BusyDelay is the part of Delay that grows with the load of the server's processors or link.
+	BusyDelay time.Duration
 	// LoadDelay would follow the clients to another server, as does the delay of a region or of admission. It keeps new clients
 	// away, and moves none.
 	LoadDelay       time.Duration
@@ -90,7 +92,8 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	if delay < LateDelay {
 		b.timelyTime = now
 	} else {
-		plan.MaxTargetDelay = delay / 2
+		// A server that is busy moves clients only to one that is not late. In an overload of all, each move would add to it.
+		plan.MaxTargetDelay = min(delay/2, max(maxLoadDelay, delay/2-sample.BusyDelay))
 		targets = view.ListAvailable(plan.MaxTargetDelay)
 		if len(targets) == 0 && now-view.ReadTime > leaseDuration { // the others may have recovered since
 			targets = view.Leases

@@ -54,6 +54,7 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 		view   View
 	}{
 		"load":             {Sample{LoadDelay: time.Minute, ConnectionCount: 100}, View{Leases: []Lease{{}}}},
+		"all are busy":     {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: 600}}}},
 		"no peer":          {late, View{}},
 		"late peer":        {late, View{Leases: []Lease{{DelayMillis: 1001}}}},
 		"unavailable peer": {late, View{Leases: []Lease{{IsUnavailable: true}}}},

@@ -50,7 +50,9 @@ export class Watchdog {
     this.#endSilence();
     if (!connection) return;
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
-    this.#timer = setTimeout(() => void this.#handleSilence(connection), timeoutMs);
+    // After a stall of this process, the timer precedes the waiting messages. They precede a second timer.
+    const handleTimeout = () => (this.#timer = setTimeout(() => void this.#handleSilence(connection), 0));
+    this.#timer = setTimeout(handleTimeout, timeoutMs);
   }
 
   async #handleSilence(connection: WatchedConnection): Promise<void> {
@@ -60,7 +62,6 @@ export class Watchdog {
       connection.leaveServer(successor);
     };
     connection.sendPing();
-    // If this process was the one that stalled, the server's messages are waiting and arrive first.
     const pingTimeout = new Promise<void>((resolve) => {
       signal.addEventListener("abort", () => resolve());
       const handleTimeout = () => {
