@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -50,6 +51,14 @@ func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (
 	return dialCount, (delay + 2*roundTrip) << max(0, index+1-quickStepCount)
 }
 
+// measureOwnDelay returns how long a dial now waits for the processors of this process: at its start, after its connect, and after
+// each of its two reads. A further dial would only add to that wait.
+func measureOwnDelay() time.Duration {
+	startTime := time.Now()
+	runtime.Gosched()
+	return 4 * time.Since(startTime)
+}
+
 type dialOutcome struct {
 	dialed *dialedSocket
 	err    error
@@ -74,7 +83,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 	}
 	var fallback *dialedSocket
 	var nextStep <-chan time.Time
-	stepIndex := 0
+	stepIndex, isExtended := 0, false
 	startStep := func() {
 		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), time.Duration(c.roundTrip.Load()))
 		for range dialCount {
@@ -85,6 +94,11 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 	for startStep(); winner == nil && pendingCount > 0; {
 		select {
 		case <-nextStep:
+			isExtended = !isExtended
+			if isExtended {
+				nextStep = time.After(measureOwnDelay())
+				continue
+			}
 			winner = fallback
 			if winner == nil {
 				startStep()
