@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -87,5 +88,24 @@ func newStepCommand() *cobra.Command {
 	flags.Float64Var(&options.Capacity, "capacity", 0, capacityUsage)
 	flags.Float64Var(&options.Factor, "factor", 0.7, "multiple of the capacity to offer")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "measured time after the step")
+	return command
+}
+
+func newActionsCommand() *cobra.Command {
+	options := scenario.ActionOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125}}
+	command := newScenarioCommand("actions", "Check scheduled actions through faults, and measure their rate and the cost of those that wait", &options.Options,
+		func(ctx context.Context) (*scenario.ActionReport, error) { return scenario.RunActions(ctx, options) })
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Parts, "parts", scenario.ActionParts, "parts to run")
+	flags.IntVar(&options.ClaimCount, "claims", 10_000, "claims that commit in the part faults")
+	flags.IntVar(&options.HangingCount, "hanging", 5_000, "actions that wait in the part hanging")
+	flags.IntVar(&options.RateCount, "actions", 20_000, "called actions, and again scheduled actions, in the part rate")
+	_ = flags.MarkHidden("urls") // the flag exists
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if len(options.URLs) > 0 {
+			return errors.New("--urls is not supported, since the mock service is on loopback")
+		}
+		return nil
+	}
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/tools/bench/actionload"
 	"github.com/readset/readset/internal/tools/bench/history"
 	"github.com/readset/readset/internal/tools/bench/itemapp"
 	"github.com/readset/readset/internal/tools/bench/neighbor"
@@ -83,5 +84,20 @@ func TestUnknownOutcomesAreResolvedByRequestID(t *testing.T) {
 		assert.Equal(t, "2", resolved.Reply)
 		assert.Equal(t, resolved, mutator.Resolve(c.ctx, "go:increment", row, abandoned.RequestID))
 		assert.Equal(t, "3", mutate(c.ctx, "go:increment").Reply)
+	}
+}
+
+func TestScheduledActionsSurviveKillsAndPauses(t *testing.T) {
+	t.Parallel()
+	for _, language := range []string{"go", "typescript"} {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, language == "typescript")
+			cluster := neighbor.Cluster{URLs: c.ListServerURLs(), Credentials: c.Credentials, Language: language}
+			delivery, err := actionload.RunThroughFaults(c.ctx, cluster, c.ListServers(), 100, time.Second)
+			require.NoError(t, err)
+			require.Empty(t, delivery.Violations)
+			require.Positive(t, delivery.RepeatedCount)
+		})
 	}
 }

@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
-		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
+		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
 		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newWorkerCommand())
 	return root
 }

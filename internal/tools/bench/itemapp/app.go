@@ -108,6 +108,7 @@ func spin(ctx readset.Context, table *readset.Table[Item], args Range) (int, err
 func AddFunctions(app *readset.App) {
 	table := readset.NewTable[Item](app, "goItems", "id")
 	byRank := table.NewIndex("by_rank", "group", "rank")
+	addActions(app, table)
 
 	selectFrom := func(ctx readset.Context, args Range) readset.Selection[Item] {
 		return table.Query(ctx).Gte(args.makeID(args.Start)).Lt(args.Group + "0")

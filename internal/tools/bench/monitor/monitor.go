@@ -45,6 +45,7 @@ type Endpoint struct {
 type Tier struct {
 	CPUSeconds                       float64 // since the nodes started, across restarts
 	ResidentBytes, PeakResidentBytes float64
+	BudgetBytes                      float64
 }
 
 // Usage describes the cluster at one time. A node that does not answer counts with its last values.
@@ -124,6 +125,7 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		tier.CPUSeconds += state.totals[cpuMetric]
 		usage.NodeCPUSeconds[endpoint] = state.totals[cpuMetric]
 		tier.ResidentBytes += state.values[memoryMetric]
+		tier.BudgetBytes += state.values["readset_memory_budget_bytes"]
 		tier.PeakResidentBytes = max(tier.PeakResidentBytes, tier.ResidentBytes)
 		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]
 		usage.Patches += state.totals[patchMetric]
