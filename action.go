@@ -152,9 +152,12 @@ func (c *ActionContext) RunAt(dueTime time.Time, name string, arguments any) (id
 	return c.call.Action.Host.Schedule(name, encoded, dueTime)
 }
 
-// RunAfter is RunAt at the current time plus delay.
+// Now returns the server's current time, which a test can advance.
+func (c *ActionContext) Now() time.Time { return c.call.Action.Host.GetTime() }
+
+// RunAfter is RunAt at Now plus delay.
 func (c *ActionContext) RunAfter(delay time.Duration, name string, arguments any) (id string, err error) {
-	return c.RunAt(time.Now().Add(delay), name, arguments)
+	return c.RunAt(c.Now().Add(delay), name, arguments)
 }
 
 // Cancel removes a job in a transaction of its own, and reports whether there was one.

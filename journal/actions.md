@@ -31,3 +31,13 @@ grown with the number of waiting actions:
 
 Jobs without capacity first used the list of deferred jobs, which is retried once a second. With room for five actions, 120 jobs took 20 s. A backlog for each function, checked every
 20 ms, takes under 2 s.
+
+## Tests of an app
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Storage | The store in memory of the unit tests, under the whole server | A storage node in the process: it syncs its log, and its oracle and the server share the process's clock, so two Go tests could not have different times |
+| Clock | It stands still | An offset from the real clock: `advanceTime(59_999)` would then sometimes run a job of 60 s |
+| Jobs | They run only inside `advanceTime`, one at a time | The runner in the background: a test could not assert that a job has not run, and would have to poll for one that has |
+
+The first version scanned the queue for each job, past the tombstones of all earlier jobs: an endless chain took 11 s to reach its limit. It now takes all jobs of one due time at once.

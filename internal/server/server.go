@@ -24,6 +24,7 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/action"
+	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/bulk"
@@ -73,6 +74,11 @@ type Config struct {
 	JobLeaseDuration time.Duration
 	// PatchCheckInterval is as in scheduler.Config.
 	PatchCheckInterval uint64
+	// Host, if set, replaces the system's clock. RunsJobsOnDemand leaves jobs to RunNextJobs. Both are for the tests of apps.
+	Host             host.Host
+	RunsJobsOnDemand bool
+	// AdminEndpoints are served beside the server's own.
+	AdminEndpoints []admin.Endpoint
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown, and for which actions may continue before that.
@@ -127,7 +133,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, system := &Server{config: config, listener: listener}, host.NewSystem()
+	s, system := &Server{config: config, listener: listener}, cmp.Or(config.Host, host.NewSystem())
 	// The dashboard samples the server's own metrics, without the costlier ones of the process.
 	metrics := prometheus.NewRegistry()
 	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
@@ -154,11 +160,15 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	s.variables = &variable.Service{Store: config.Store, Cache: s.cache, Transactor: transactor}
 	s.actions = action.NewRunner(action.Config{
 		Store: config.Store, Cache: s.cache, Catalog: s.catalog, Scheduler: s.scheduler, Executor: executor, Transactor: transactor,
-		MemoryBytes: config.ActionMemoryBytes, Registerer: config.Registry, Logger: config.Logger,
+		GetTime: system.WallClock, MemoryBytes: config.ActionMemoryBytes, Registerer: config.Registry, Logger: config.Logger,
 	})
+	var getJobTime func() time.Time
+	if config.RunsJobsOnDemand {
+		getJobTime = system.WallClock
+	}
 	s.jobs = job.NewRunner(job.Config{
 		Store: config.Store, Transactor: transactor, Catalog: s.catalog, Actions: s.actions, LeaseDuration: config.JobLeaseDuration,
-		Registerer: config.Registry, Logger: config.Logger,
+		GetTime: getJobTime, Registerer: config.Registry, Logger: config.Logger,
 	})
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}
@@ -187,6 +197,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	// Until they are deployed, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil && config.PrepareApp == nil)
 	s.addRoutes()
+	s.addAdminEndpoints(config.AdminEndpoints)
 	s.addAdminEndpoints((&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).ListEndpoints())
 	return s, nil
 }
@@ -216,7 +227,9 @@ func (s *Server) Run(lifetime context.Context) error {
 	})
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx, registration) })
-	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
+	if !s.config.RunsJobsOnDemand {
+		tasks.Go(func() error { s.jobs.Run(ctx); return nil })
+	}
 	tasks.Go(func() error { s.folder.Run(ctx); return nil })
 	tasks.Go(func() error { s.actions.MaintainIdempotentResults(ctx); return nil })
 	go s.variables.MaintainRedaction(ctx) // a read during an outage must not delay the exit
@@ -235,6 +248,11 @@ func (s *Server) Run(lifetime context.Context) error {
 	s.actions.Shutdown(s.config.DrainDuration)
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
 	return tasks.Wait()
+}
+
+// RunNextJobs is job.Runner.RunNextJobs. It requires Config.RunsJobsOnDemand.
+func (s *Server) RunNextJobs(ctx context.Context, limit time.Time, advanceClock func(time.Time)) (hasRun bool, err error) {
+	return s.jobs.RunNextJobs(ctx, limit, advanceClock)
 }
 
 func (s *Server) checkNotStopping() error {

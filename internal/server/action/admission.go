@@ -20,13 +20,19 @@ const (
 	baseBytes = 64 << 10
 	// startBytes is the charge for a run until it first reports its memory, or a Go function starts. It covers a VM.
 	startBytes = 1 << 20
+	// maxStartingJobCount bounds the jobs of a function that have a lease but still wait for a processor. Further jobs stay
+	// in the queue, where they need no renewals and another server can take them.
+	maxStartingJobCount = 256
 	// A function may hold functionShare times the capacity that is still free, and a caller callerShare times. So one function
 	// whose service hangs takes at most 3/4 of the capacity, and one caller at most 1/2.
 	functionShare, callerShare = 3, 1
 )
 
 // usage is what some runs hold.
-type usage struct{ runCount, byteCount int }
+type usage struct {
+	runCount, byteCount int
+	startingCount       int // of runs that have not reported their memory
+}
 
 // admission limits the runs of a server.
 type admission struct {
@@ -70,7 +76,7 @@ func (a *admission) addUsage(holder *Reservation, change usage) {
 }
 
 func (u usage) add(change usage) usage {
-	return usage{u.runCount + change.runCount, u.byteCount + change.byteCount}
+	return usage{u.runCount + change.runCount, u.byteCount + change.byteCount, u.startingCount + change.startingCount}
 }
 
 func addToEntry[Key comparable](entries map[Key]usage, key Key, change usage) {
@@ -86,20 +92,28 @@ type Reservation struct {
 	functionName string
 	caller       budget.CallerKey
 
-	// The mutex of admission guards these fields.
-	held        usage // zero after Release
-	hasReported bool  // AddMemory has replaced startBytes
+	held usage // zero after Release; the mutex of admission guards it
 }
 
-// CountAdmissible returns how many jobs of a function Reserve would accept now.
-func (r *Runner) CountAdmissible(functionName string) int {
+// CountAdmissibleJobs returns how many jobs of a function ReserveForJob would accept now.
+func (r *Runner) CountAdmissibleJobs(functionName string) int {
 	r.admission.mutex.Lock()
 	defer r.admission.mutex.Unlock()
-	return r.admission.countAdmissible(r.admission.byFunction[functionName], functionShare)
+	held := r.admission.byFunction[functionName]
+	return max(0, min(r.admission.countAdmissible(held, functionShare), maxStartingJobCount-held.startingCount))
 }
 
-// Reserve returns a Reservation, which the caller must release, or a retryable *function.Error. caller is zero for a job.
-func (r *Runner) Reserve(functionName string, caller budget.CallerKey) (*Reservation, error) {
+// ReserveForJob returns a Reservation, which the caller must release, or nil if there is no capacity.
+func (r *Runner) ReserveForJob(functionName string) *Reservation {
+	if r.CountAdmissibleJobs(functionName) == 0 {
+		return nil
+	}
+	reservation, _ := r.reserve(functionName, budget.CallerKey{}) // nil after an error
+	return reservation
+}
+
+// reserve returns a retryable *function.Error if there is no capacity. caller is zero for a job.
+func (r *Runner) reserve(functionName string, caller budget.CallerKey) (*Reservation, error) {
 	a := &r.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -113,7 +127,7 @@ func (r *Runner) Reserve(functionName string, caller budget.CallerKey) (*Reserva
 		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; the action did not start", a.byCaller[caller].runCount)
 	}
 	reservation := &Reservation{runner: r, functionName: functionName, caller: caller}
-	a.addUsage(reservation, usage{1, startBytes})
+	a.addUsage(reservation, usage{1, startBytes, 1})
 	r.runs.Add(1)
 	return reservation, nil
 }
@@ -126,14 +140,13 @@ func (s *Reservation) AddMemory(byteCount int) error {
 	if s.held.runCount == 0 {
 		return errEnded
 	}
-	if !s.hasReported {
+	if s.held.startingCount > 0 {
 		byteCount += baseBytes - startBytes
 	}
 	if byteCount > 0 && a.total.byteCount+byteCount > a.limitBytes {
 		return function.NewError(errorcode.Overloaded, "the actions of this server have used up their memory of %s", humanize.IBytes(uint64(a.limitBytes)))
 	}
-	s.hasReported = true
-	a.addUsage(s, usage{byteCount: byteCount})
+	a.addUsage(s, usage{byteCount: byteCount, startingCount: -s.held.startingCount})
 	return nil
 }
 
@@ -146,7 +159,7 @@ func (s *Reservation) Release() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if s.held.runCount > 0 {
-		a.addUsage(s, usage{-s.held.runCount, -s.held.byteCount})
+		a.addUsage(s, usage{-s.held.runCount, -s.held.byteCount, -s.held.startingCount})
 		s.runner.runs.Done()
 	}
 }

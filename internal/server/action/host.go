@@ -32,8 +32,9 @@ var callRetries = retry.Policy{Timeout: time.Minute, IsTransient: func(err error
 type runHost struct {
 	*Runner
 	*Reservation
-	ctx     context.Context
-	request Request
+	ctx         context.Context
+	request     Request
+	hasComputed bool // only the goroutine of the run uses it
 }
 
 // call makes attempts until one has a value or a thrown error.
@@ -135,7 +136,7 @@ func (h *runHost) transact(change func(*table.Session, function.Program) error) 
 	if err := context.Cause(h.ctx); err != nil {
 		return function.ToError(err)
 	}
-	call := function.Call{WallClock: time.Now()}
+	call := function.Call{WallClock: h.GetTime()}
 	rand.Read(call.Seed[:])
 	_, err := h.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		program, err := h.Catalog.GetProgram(at)
@@ -156,14 +157,27 @@ func (h *runHost) transact(change func(*table.Session, function.Program) error) 
 	return nil
 }
 
+func (h *runHost) GetTime() time.Time { return h.Runner.GetTime() }
+
 func (h *runHost) NewHTTPClient() *http.Client { return egress.NewClient(h.ctx, h.transport) }
 
 func (h *runHost) AcquireProcessor() error {
+	if !h.hasComputed {
+		if err := h.acquire(h.entrance); err != nil {
+			return err
+		}
+		defer func() { <-h.entrance }()
+	}
+	h.hasComputed = true
+	return h.acquire(h.processors)
+}
+
+func (h *runHost) acquire(semaphore chan struct{}) error {
 	if err := context.Cause(h.ctx); err != nil {
 		return err
 	}
 	select {
-	case h.processors <- struct{}{}:
+	case semaphore <- struct{}{}:
 		return nil
 	case <-h.ctx.Done():
 		return context.Cause(h.ctx)

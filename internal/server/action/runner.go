@@ -42,6 +42,7 @@ type Config struct {
 	Scheduler   *scheduler.Scheduler
 	Executor    *mutation.Executor
 	Transactor  *mutation.Transactor
+	GetTime     func() time.Time
 	MemoryBytes int // of all running actions; 0 selects DefaultMemoryBytes
 	Registerer  prometheus.Registerer
 	Logger      *slog.Logger
@@ -54,8 +55,11 @@ type Runner struct {
 	admission admission
 	// processors has an element for each run that computes. Half of the processors stay free for queries and mutations.
 	processors chan struct{}
-	jobFlow    batch.Flow
-	thrownLog  function.ThrownLog
+	// entrance has an element for the one new run that waits for processors. So the runs that hold a VM already come first,
+	// and a burst reuses a few VMs instead of creating one for each run.
+	entrance  chan struct{}
+	jobFlow   batch.Flow
+	thrownLog function.ThrownLog
 
 	lifetime  context.Context
 	interrupt context.CancelCauseFunc
@@ -65,6 +69,7 @@ type Runner struct {
 // NewRunner returns a Runner. The caller must call Shutdown.
 func NewRunner(config Config) *Runner {
 	r := &Runner{Config: config, transport: egress.NewTransport(), processors: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))}
+	r.entrance = make(chan struct{}, 1)
 	r.admission.initialize(config.MemoryBytes)
 	r.lifetime, r.interrupt = context.WithCancelCause(context.Background())
 	factory := promauto.With(config.Registerer)
@@ -115,7 +120,7 @@ func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool)
 	if err != nil {
 		return function.Outcome{}, function.ToStorageError(err)
 	}
-	reservation, err := r.Reserve(request.Function, request.Caller)
+	reservation, err := r.reserve(request.Function, request.Caller)
 	if err != nil {
 		return function.Outcome{}, err
 	}

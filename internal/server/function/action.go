@@ -40,6 +40,7 @@ type ActionHost interface {
 	// Schedule and Cancel each commit a transaction.
 	Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, err error)
 	Cancel(jobID string) (bool, error)
+	GetTime() time.Time
 	// NewHTTPClient returns a client with the limits of outgoing requests. The caller may change its fields.
 	NewHTTPClient() *http.Client
 	// AddMemory charges the run for more memory, or for less if byteCount is negative. The end of the run releases all of it.

@@ -42,7 +42,7 @@ func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]b
 func (r *Runner) drainBacklog(ctx context.Context, functionName string) {
 	for ctx.Err() == nil {
 		time.Sleep(capacityCheckInterval)
-		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissible(functionName))
+		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissibleJobs(functionName))
 		if !exists {
 			return
 		}

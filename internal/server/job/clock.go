@@ -21,15 +21,16 @@ var (
 // boundedClock is the server's clock, less its lead beyond maxClockLead over a stamp, which follows a quorum of clocks.
 // A due time from a clock that is far ahead would stop its job on every server.
 type boundedClock struct {
+	readClock  func() time.Time
 	excessLead time.Duration
 }
 
 // measureClock fetches a fresh stamp if the clock seems ahead of at, which may only be old, as after a pause of this server.
 func (r *Runner) measureClock(at kv.Stamp) (clock boundedClock, err error) {
-	now := time.Now() // before the request, so that no delay counts as a lead
-	if clock = newBoundedClock(now, at); clock.excessLead > 0 {
+	now := r.GetTime() // before the request, so that no delay counts as a lead
+	if clock = r.newBoundedClock(now, at); clock.excessLead > 0 {
 		at, err = r.Store.GetFreshStamp(storageTimeout)
-		clock = newBoundedClock(now, at)
+		clock = r.newBoundedClock(now, at)
 	}
 	return clock, err
 }
@@ -41,17 +42,17 @@ func (r *Runner) confirmLead(first boundedClock) (boundedClock, error) {
 		return first, nil
 	}
 	time.Sleep(leadSampleInterval)
-	now := time.Now()
+	now := r.GetTime()
 	at, err := r.Store.GetFreshStamp(storageTimeout)
-	second := newBoundedClock(now, at)
+	second := r.newBoundedClock(now, at)
 	if err == nil && second.excessLead > 0 && (second.excessLead-first.excessLead).Abs() > leadSampleInterval/2 {
 		err = errUnstableLead
 	}
 	return second, err
 }
 
-func newBoundedClock(now time.Time, at kv.Stamp) boundedClock {
-	return boundedClock{max(0, now.Sub(time.UnixMicro(int64(at.Timestamp)))-maxClockLead)}
+func (r *Runner) newBoundedClock(now time.Time, at kv.Stamp) boundedClock {
+	return boundedClock{r.GetTime, max(0, now.Sub(time.UnixMicro(int64(at.Timestamp)))-maxClockLead)}
 }
 
-func (c boundedClock) getTime() time.Time { return time.Now().Add(-c.excessLead) }
+func (c boundedClock) getTime() time.Time { return c.readClock().Add(-c.excessLead) }

@@ -166,7 +166,7 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
 	a.dropLease() // a deploy has changed the kind
-	result, err := pass.runFunction(callee, &call)
+	result, err := pass.runFunction(callee, &call, a.GetTime)
 	if err != nil {
 		return nil, err
 	}

@@ -95,14 +95,14 @@ func (p *pass) release() {
 }
 
 // runFunction sets the clock of call once the gate has let it in, and runs callee.
-func (p *pass) runFunction(callee function.Function, call *function.Call) (function.Outcome, error) {
+func (p *pass) runFunction(callee function.Function, call *function.Call, getTime func() time.Time) (function.Outcome, error) {
 	p.snapshot, call.Snapshot, p.busyTime = call.Snapshot, p, 0
 	defer func(startTime time.Time) { p.busyTime += time.Since(startTime) }(time.Now())
 	defer p.release()
 	if err := p.acquire(); err != nil {
 		return function.Outcome{}, err
 	}
-	call.WallClock = time.Now()
+	call.WallClock = getTime()
 	return callee.Run(call)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/readset/readset/internal/base/retry"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/action"
-	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 )
@@ -57,8 +56,8 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 		}
 	}
 	if a.lease == nil {
-		reservation, err := a.Actions.Reserve(leased.Function, budget.CallerKey{})
-		if err != nil {
+		reservation := a.Actions.ReserveForJob(leased.Function)
+		if reservation == nil {
 			return nil, noCapacityError{leased.Function}
 		}
 		a.lease = &lease{Runner: a.Runner, reservation: reservation}

@@ -76,6 +76,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// RetryDelays holds the delay after each failed attempt of a mutation but the last. nil selects the default.
 	RetryDelays []time.Duration
+	// GetTime is the clock of due times and of runs. nil selects time.Now, which Run requires, since it sleeps until due times.
+	GetTime func() time.Time
 	// LeaseDuration is the length of the first lease of an action. 0 selects the default.
 	LeaseDuration time.Duration
 }
@@ -116,6 +118,9 @@ type Runner struct {
 func NewRunner(config Config) *Runner {
 	if config.RetryDelays == nil {
 		config.RetryDelays = defaultRetryDelays
+	}
+	if config.GetTime == nil {
+		config.GetTime = time.Now
 	}
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, firstLeaseDuration)
 	r := &Runner{

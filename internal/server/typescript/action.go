@@ -15,7 +15,7 @@ import (
 
 // This file is the event loop of an action, and with actioncall.go the ActionHost of runtime/action/host.ts.
 
-// snapshotLifetime is the age at which a run gives up the reuse of its VM. A new VM costs about a millisecond, and its
+// snapshotLifetime is the age at which a run gives up the reuse of its VM. A new VM costs a few milliseconds, and its
 // snapshot is half of the memory of a waiting action.
 const snapshotLifetime = 2 * time.Second
 

@@ -2,7 +2,6 @@ package typescript
 
 import (
 	"math"
-	"time"
 
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -10,7 +9,7 @@ import (
 
 func (i *instance) getTime([]quickjs.Value) (quickjs.Value, error) {
 	if i.action != nil {
-		return quickjs.NewNumber(float64(time.Now().UnixMilli())), nil
+		return quickjs.NewNumber(float64(i.action.Host.GetTime().UnixMilli())), nil
 	}
 	if i.function == nil || !i.function.kind.Has(function.Pure) {
 		return quickjs.NewNumber(float64(i.call.WallClock.UnixMilli())), nil

@@ -59,7 +59,7 @@ func newInstance(code *Code, loaded *module, isForActions bool, load func(*insta
 	}
 	limits := code.limits
 	if isForActions {
-		limits.Budget = actionHeapBudget
+		limits.Budget, limits.MapsSnapshot = actionHeapBudget, true
 	}
 	vm, err := quickjs.New(limits)
 	if err != nil {

@@ -20,7 +20,7 @@ func TestWriteNeverOverwrites(t *testing.T) {
 
 	names, err := Write(directory, Go)
 	require.NoError(t, err)
-	require.Equal(t, []string{".gitignore", "go.mod", "main.go", "public/board.js", "public/index.html", "public/readset.js"}, names)
+	require.Equal(t, []string{".gitignore", "go.mod", "main.go", "main_test.go", "public/board.js", "public/index.html", "public/readset.js"}, names)
 	_, err = Write(directory, "common")
 	require.ErrorContains(t, err, "must be typescript or go")
 }

@@ -70,7 +70,7 @@ async function saveFile(name: string, contents: string): Promise<string> {
   await mkdir(dirname(file), { recursive: true });
   await writeFile(file, contents.replaceAll(DOCUMENTED_URL, server!.url));
   const getReaction = () => server!.getOutput().slice(previousLength);
-  if (!name.startsWith("_")) await waitUntil(() => /deployed/i.test(getReaction()));
+  if (!/^_|\.test\.ts$/.test(name)) await waitUntil(() => /deployed/i.test(getReaction()));
   return getReaction();
 }
 
@@ -85,7 +85,7 @@ async function followSection(heading: string): Promise<string> {
       continue;
     }
     const [script, serverCommand] = code!.split(SERVER_COMMAND);
-    output += await runScript(script!);
+    output += await runScript(script!.replaceAll(DOCUMENTED_URL, server?.url ?? DOCUMENTED_URL));
     if (serverCommand !== undefined) await startServer(serverCommand);
   }
   return output;
@@ -137,6 +137,10 @@ describe("the tutorial", NEEDS_BROWSER, () => {
       const race = await followSection("Race two trucks");
       assert.match(race, /won and has earned 2400/);
       assert.match(race, /lost and has earned 0/);
+      await followSection("Call another service");
+      assert.match(await followSection("Receive a webhook"), /^("\w+")\n\1$/m);
+      assert.equal((await runScript("readset run loads:board")).match(/Omaha/g)?.length, 1);
+      assert.match(await followSection("Test the app"), /pass 2\n. fail 0/);
       await followSection("Run it on a cluster");
       assert.match(await runScript(`readset run trucks:earnings '{"truck": "red"}'`), /"loadCount": ?0/);
     });
@@ -144,7 +148,7 @@ describe("the tutorial", NEEDS_BROWSER, () => {
 
   test("Go functions", async () => {
     environment["PWD"] = root;
-    await followSection("Use Go functions");
+    assert.match(await followSection("Use Go functions"), /^ok\s+board/m);
     await checkLivePage();
   });
 });

@@ -28,6 +28,8 @@ type Limits struct {
 	Budget      *MemoryBudget // bounds the heaps of all VMs together
 	StackDepth  int           // a JavaScript call counts 1; a call through a built-in counts up to 9
 	RunTime     time.Duration // excludes waits for a CPU, and the time between BeginWait and EndWait
+	// MapsSnapshot keeps the snapshot outside the Go heap, so that DropSnapshot and Close leave no garbage.
+	MapsSnapshot bool
 }
 
 // Run returns these errors when it stops JavaScript at a limit. JavaScript cannot catch them.
@@ -79,15 +81,17 @@ type VM struct {
 
 // resources is the memory of a VM that the Go collector does not manage.
 type resources struct {
-	tls           *libc.TLS
-	arena         arena
-	budget        *MemoryBudget
-	borrowedBytes int // from budget
+	tls             *libc.TLS
+	arena           arena
+	snapshotMapping arena // backs VM.snapshot with Limits.MapsSnapshot
+	budget          *MemoryBudget
+	borrowedBytes   int // from budget
 }
 
 func (r *resources) free() {
 	r.tls.Close()
 	r.arena.unmap()
+	r.unmapSnapshot()
 	r.repayBudget()
 }
 
@@ -166,7 +170,14 @@ func (vm *VM) GetResidentBytes() int {
 func (vm *VM) Snapshot() {
 	vm.repayBudget()
 	vm.grantFreeGrowth()
-	vm.snapshot = append([]byte(nil), vm.arena[:vm.arena.getHeader().usedBytes]...)
+	heap := vm.arena[:vm.arena.getHeader().usedBytes]
+	if vm.limits.MapsSnapshot {
+		var err error
+		if vm.snapshotMapping, err = mapArena(len(heap)); err != nil {
+			panic(abort{ErrBudgetExhausted})
+		}
+	}
+	vm.snapshot = append(vm.snapshotMapping[:0], heap...)
 	vm.continuationLimitBytes = len(vm.snapshot) + continuationHeapBytes
 }
 
@@ -235,7 +246,17 @@ func (vm *VM) Suspend(wait func()) {
 }
 
 // DropSnapshot frees the snapshot, which halves the memory of a small VM. The current run is then the last.
-func (vm *VM) DropSnapshot() { vm.snapshot, vm.isSnapshotDropped = nil, true }
+func (vm *VM) DropSnapshot() {
+	vm.snapshot, vm.isSnapshotDropped = nil, true
+	vm.unmapSnapshot()
+}
+
+func (r *resources) unmapSnapshot() {
+	if r.snapshotMapping != nil {
+		r.snapshotMapping.unmap()
+		r.snapshotMapping = nil
+	}
+}
 
 // getVM returns the VM that an engine callback belongs to.
 func getVM(context uintptr) *VM {

@@ -23,12 +23,13 @@ var (
 	loadsByState = loads.NewIndex("by_state", "state", "rate")
 )
 
-func main() {
+func init() {
 	readset.Query(app, "loads:board", listOpenLoads)
 	readset.Mutation(app, "loads:post", postLoad)
 	readset.Mutation(app, "loads:claim", claimLoad)
-	readset.Main(app)
 }
+
+func main() { readset.Main(app) }
 
 // listOpenLoads returns the best paying open loads. Subscribers get a new result whenever it changes.
 func listOpenLoads(ctx *readset.QueryContext, _ struct{}) ([]Load, error) {

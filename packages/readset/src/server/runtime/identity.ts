@@ -2,7 +2,7 @@ import type { Auth, UserIdentity } from "../context.js";
 import type { Host } from "./host.js";
 
 /** The claim behind each listed field of UserIdentity. */
-const CLAIM_NAMES: Record<string, string> = {
+export const CLAIM_NAMES: Record<string, string> = {
   subject: "sub",
   issuer: "iss",
   name: "name",

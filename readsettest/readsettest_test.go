@@ -1,0 +1,140 @@
+package readsettest_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/readsettest"
+)
+
+type event struct {
+	Name string  `json:"name"`
+	Time float64 `json:"time"` // in milliseconds
+}
+
+type delayArguments struct {
+	Name   string `json:"name"`
+	Millis int    `json:"millis"`
+}
+
+// newApp records events, which expire after an hour.
+func newApp() *readset.App {
+	app := readset.NewApp()
+	app.Version = "1"
+	events := readset.NewTable[event](app, "events", "time", "name").ExpireAfter("time", time.Hour)
+	readset.Query(app, "app:list", func(ctx *readset.QueryContext, _ struct{}) ([]event, error) { return events.Query(ctx).Collect() })
+	readset.InternalMutation(app, "app:record", func(ctx *readset.MutationContext, args delayArguments) (any, error) {
+		return nil, events.Put(ctx, &event{args.Name, float64(ctx.Now().UnixMilli())})
+	})
+	readset.Mutation(app, "app:schedule", func(ctx *readset.MutationContext, args delayArguments) (string, error) {
+		subject, _ := ctx.GetSubject()
+		return ctx.RunAfter(time.Duration(args.Millis)*time.Millisecond, args.Name, delayArguments{Name: subject})
+	})
+	readset.InternalMutation(app, "app:loop", func(ctx *readset.MutationContext, args delayArguments) (string, error) {
+		return ctx.RunAfter(0, "app:loop", args)
+	})
+	readset.InternalAction(app, "app:relay", func(ctx *readset.ActionContext, _ delayArguments) (string, error) {
+		name, exists, _ := ctx.GetVariable("NAME")
+		if !exists {
+			return "", errors.New("NAME is not set")
+		}
+		return ctx.RunAfter(time.Second, "app:record", delayArguments{Name: name})
+	}, readset.Retry(readset.RetryPolicy{InitialBackoff: time.Minute}))
+	return app
+}
+
+// requireEvents takes times that are relative to startTime.
+func requireEvents(t *testing.T, server *readsettest.Server, startTime time.Time, expected ...event) {
+	t.Helper()
+	events, err := readsettest.Query[[]event](server, "app:list", nil)
+	require.NoError(t, err)
+	var actual []event
+	for _, stored := range events {
+		actual = append(actual, event{stored.Name, stored.Time - float64(startTime.UnixMilli())})
+	}
+	require.Equal(t, expected, actual)
+}
+
+func schedule(t *testing.T, caller readsettest.Caller, name string, delay time.Duration) {
+	_, err := readsettest.Mutate[string](caller, "app:schedule", delayArguments{name, int(delay.Milliseconds())})
+	require.NoError(t, err)
+}
+
+func TestJobsAndExpiryFollowTheClock(t *testing.T) {
+	t.Parallel()
+	server := readsettest.Start(t, newApp())
+	startTime := server.Now()
+	schedule(t, server.WithIdentity(readsettest.Identity{"sub": "ben"}), "app:record", time.Minute)
+	schedule(t, server.WithIdentity(readsettest.Identity{"sub": "ada"}), "app:record", 0)
+	requireEvents(t, server, startTime)
+	server.AdvanceTime(time.Minute - time.Millisecond)
+	requireEvents(t, server, startTime, event{"ada", 0})
+	server.AdvanceTime(30 * time.Minute)
+	requireEvents(t, server, startTime, event{"ada", 0}, event{"ben", 60_000})
+
+	updates := make(chan client.Update, 100)
+	_, err := server.GetClient().Subscribe("app:list", nil, func(update client.Update) {
+		if update.Kind == client.Changed {
+			updates <- update
+		}
+	})
+	require.NoError(t, err)
+	require.Contains(t, string((<-updates).Value), "ada")
+	server.AdvanceTime(startTime.Add(time.Hour).Sub(server.Now()))
+	requireEvents(t, server, startTime, event{"ben", 60_000})
+	require.NotContains(t, string((<-updates).Value), "ada")
+
+	server.AdvanceTime(365 * 24 * time.Hour)
+	require.JSONEq(t, "[]", string((<-updates).Value))
+	_, err = readsettest.Mutate[any](server, "app:record", delayArguments{Name: "internal"})
+	require.ErrorContains(t, err, "not_found")
+	_, err = readsettest.Mutate[any](server.AsAdmin(), "app:record", delayArguments{Name: "internal"})
+	require.NoError(t, err)
+	requireEvents(t, server, server.Now(), event{"internal", 0})
+}
+
+func TestRetriesOfAnActionFollowTheClock(t *testing.T) {
+	t.Parallel()
+	server := readsettest.Start(t, newApp())
+	schedule(t, server, "app:relay", 0)
+	server.AdvanceTime(59 * time.Second)
+	jobs := server.ListJobs()
+	require.Len(t, jobs, 1)
+	require.Equal(t, 1, jobs[0].FailureCount)
+	require.Equal(t, "NAME is not set", jobs[0].Error.Detail)
+	server.SetVariable("NAME", "cleo")
+	server.AdvanceTime(time.Minute)
+	requireEvents(t, server, jobs[0].DueTime, event{"cleo", 1000})
+	require.Empty(t, server.ListJobs())
+}
+
+func TestRecurringJobRunsAtEachOccurrence(t *testing.T) {
+	t.Parallel()
+	app := newApp()
+	app.RunEvery("tick", 20*time.Minute, "app:record", delayArguments{Name: "tick"})
+	server := readsettest.Start(t, app)
+	server.AdvanceTime(24 * time.Hour)
+	requireEvents(t, server, server.Now().Truncate(20*time.Minute), event{"tick", -2_400_000}, event{"tick", -1_200_000}, event{"tick", 0})
+}
+
+// failureRecorder keeps the message of Fatal, and lets the test continue.
+type failureRecorder struct {
+	testing.TB
+	messages []any
+}
+
+func (r *failureRecorder) Fatal(arguments ...any) { r.messages = arguments }
+
+func TestEndlessChainOfJobsFailsTheTest(t *testing.T) {
+	t.Parallel()
+	recorder := &failureRecorder{TB: t}
+	server := readsettest.Start(recorder, newApp())
+	schedule(t, server, "app:loop", 0)
+	server.AdvanceTime(0)
+	require.ErrorContains(t, recorder.messages[1].(error), "does a function schedule itself forever?")
+}
