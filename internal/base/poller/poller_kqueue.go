@@ -80,3 +80,6 @@ func Receive(descriptor int, buffer []byte) (int, error) {
 	count, err := unix.Read(descriptor, buffer)
 	return max(count, 0), err
 }
+
+// CountUnacknowledged returns 0, since these systems have no common call for it.
+func CountUnacknowledged(int) int { return 0 }

@@ -95,3 +95,9 @@ func (p *Poller) Interrupt() {
 
 // Close must not run concurrently with another method but Interrupt.
 func (p *Poller) Close() error { return errors.Join(p.gate.Close(), unix.Close(p.sockets)) }
+
+// CountUnacknowledged returns how many bytes of earlier calls of Send the peer has yet to acknowledge, or 0 for a closed socket.
+func CountUnacknowledged(descriptor int) int {
+	count, _ := unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+	return count
+}

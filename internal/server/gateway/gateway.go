@@ -21,6 +21,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/poller"
 	"github.com/readset/readset/internal/base/stage"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
@@ -136,6 +137,7 @@ func New(config Config) *Gateway {
 		streamMoves:        make(chan struct{}),
 	}
 	g.labelFlushes.target = &g.lowPriorityFlushes
+	g.sockets.waitForEvents = (*poller.Poller).Wait
 	g.balancer.URL = config.AdvertisedURL
 	g.plan.Store(&membership.Plan{})
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)

@@ -38,15 +38,15 @@ type sentPing struct {
 	connection *connection // nil if it has answered, or none was pinged
 	caller     budget.CallerKey
 	time       time.Duration
-	endOffset  uint64 // in the bytes of the socket
+	endOffset  int64 // in the bytes of the socket
 }
 
 func (p *sentPing) isAnswered() bool {
 	if p.connection == nil {
 		return true
 	}
-	acknowledgedCount, writtenCount := p.connection.socket.countBytes()
-	return acknowledgedCount >= p.endOffset || writtenCount == 0
+	acknowledgedCount, _ := p.connection.socket.countBytes()
+	return acknowledgedCount >= p.endOffset
 }
 
 func (l *pingLog) add(ping sentPing) {

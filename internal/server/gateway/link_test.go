@@ -20,7 +20,7 @@ func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
 	for answeredStride, expectedDelay := range map[int]time.Duration{1: 0, 2: membership.SampleInterval, 5: (pingCount - 1) * membership.SampleInterval} {
 		var pings pingLog
 		for index := range pingCount {
-			ping := sentPing{c, budget.CallerKey{Name: fmt.Sprint(index)}, time.Duration(1+index) * membership.SampleInterval, math.MaxUint64}
+			ping := sentPing{c, budget.CallerKey{Name: fmt.Sprint(index)}, time.Duration(1+index) * membership.SampleInterval, math.MaxInt64}
 			if index%answeredStride == 0 {
 				ping.endOffset = 0
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -40,6 +41,7 @@ type socket struct {
 	mutex sync.Mutex
 	// descriptor is -1 after Close, so that it is never used after the system has reassigned it.
 	descriptor int
+	sentCount  int64 // of the bytes that the kernel has accepted since detach
 	backlog    []byte
 	semaphore  chan struct{} // of the descriptorQuota, or nil after Close
 }
@@ -146,6 +148,7 @@ func (s *socket) send(data []byte) (sentCount int, err error) {
 		count, err = poller.Send(s.descriptor, data[sentCount:])
 		sentCount += count
 	}
+	s.sentCount += int64(sentCount)
 	if errors.Is(err, errWouldBlock) {
 		return sentCount, nil
 	}
@@ -161,16 +164,14 @@ func (s *socket) growBacklog(byteCount int) {
 	}
 }
 
-// countBytes returns how many bytes of a detached socket the peer has acknowledged, and how many were written. Both are 0 after Close.
-func (s *socket) countBytes() (acknowledgedCount, writtenCount uint64) {
+// countBytes returns how many bytes of a detached socket were written, and how many of those the peer has acknowledged.
+func (s *socket) countBytes() (acknowledgedCount, writtenCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	info, infoErr := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	queuedCount, queueErr := unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // an acknowledgment between the calls lowers the sum
-	if infoErr != nil || queueErr != nil {
-		return 0, 0
+	if s.descriptor < 0 {
+		return math.MaxInt64, 0
 	}
-	return info.Bytes_acked, info.Bytes_acked + uint64(queuedCount+len(s.backlog))
+	return s.sentCount - int64(poller.CountUnacknowledged(s.descriptor)), s.sentCount + int64(len(s.backlog))
 }
 
 func (s *socket) hasBacklog() bool {

@@ -12,8 +12,10 @@ type socketTable struct {
 	mutex       sync.Mutex
 	poller      *poller.Poller // nil before start
 	connections []*connection  // by descriptor
-	openCount   int
-	isStopping  bool
+	// waitForEvents is Poller.Wait, which would stop the virtual time of a simulation.
+	waitForEvents func(*poller.Poller, []poller.Event) ([]poller.Event, error)
+	openCount     int
+	isStopping    bool
 }
 
 // start handles the events of sockets until stop has been called and all are closed.
@@ -77,7 +79,7 @@ func (t *socketTable) run(sockets *poller.Poller) {
 	var events []poller.Event
 	for isFinished := false; !isFinished; {
 		var err error
-		if events, err = sockets.Wait(events[:0]); err != nil {
+		if events, err = t.waitForEvents(sockets, events[:0]); err != nil {
 			panic(err) // the poller's descriptors are private, and its calls need no resources
 		}
 		isFinished = t.queueJobs(events)
