@@ -144,8 +144,10 @@ func TestAggregateGeoAndSearchIndexes(t *testing.T) {
 	})
 }
 
-// The function only copies the field, and the row's entry for the term "north" is beyond those that the search reads.
+// The function only copies the field. The text is too long for a signature, so its entry for "pump" stays the same, and its entry for
+// "north" is beyond those that the search reads.
 func TestSearchedFieldIsNotPatched(t *testing.T) {
+	const filler = " aa bb cc dd ee ff gg hh ii jj kk ll mm oo qq rr tt uu vv ww xx yy zz 11 22 33 44 55 66 77 88 99"
 	a := newLiveApp(t)
 	byLabel := a.meters.NewSearchIndex("by_label", "label")
 	readset.Query(a.App, "meters:find", func(ctx *readset.QueryContext, _ struct{}) (labels []readset.Field[string], _ error) {
@@ -161,14 +163,14 @@ func TestSearchedFieldIsNotPatched(t *testing.T) {
 		other.Number = readset.NewField(1 + number)
 		a.mutate("meters:put", other)
 	}
-	a.mutate("meters:put", newMeter("north pump", 0))
+	a.mutate("meters:put", newMeter("north pump"+filler, 0))
 	getResult := a.subscribe(newCall("meters:find", "{}"))
-	require.Equal(t, `["north pump"]`, getResult())
+	require.Contains(t, getResult(), "north pump")
 	for level := range 2 { // a run checks the first patch
-		a.mutate("meters:put", newMeter("north pump", float64(1+level)))
-		require.Equal(t, `["north pump"]`, getResult())
+		a.mutate("meters:put", newMeter("north pump"+filler, float64(1+level)))
+		require.Contains(t, getResult(), "north pump")
 	}
 	require.Positive(t, a.getCount("patches"))
-	a.mutate("meters:put", newMeter("south pump", 2))
+	a.mutate("meters:put", newMeter("south pump"+filler, 2))
 	require.NotContains(t, getResult(), "pump")
 }

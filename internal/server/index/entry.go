@@ -11,15 +11,17 @@ type Entry struct {
 	Key []byte
 	// IsExclusive means that Key does not end with the primary key, so that only one row at a time can have the entry.
 	IsExclusive bool
+	// Payload is what GetPayload returns for an entry that is not exclusive. All entries of a row in one index have the same payload.
+	Payload []byte
 }
 
-// ToPair returns the stored form of the entry. Its value is the length of the primary key at the end of the key, or 0 and
-// the primary key.
+// ToPair returns the stored form of the entry. Its value is the length of the primary key at the end of the key and the
+// payload, or 0 and the primary key.
 func (e Entry) ToPair(primaryKey []byte) kv.Pair {
 	if e.IsExclusive {
 		return kv.Pair{Key: e.Key, Value: append([]byte{0}, primaryKey...)}
 	}
-	return kv.Pair{Key: e.Key, Value: binary.AppendUvarint(nil, uint64(len(primaryKey)))}
+	return kv.Pair{Key: e.Key, Value: append(binary.AppendUvarint(nil, uint64(len(primaryKey))), e.Payload...)}
 }
 
 // GetPrimaryKey returns the primary key in a result of Entry.ToPair. It is empty if stored is corrupt.
@@ -32,4 +34,10 @@ func GetPrimaryKey(stored kv.Pair) []byte {
 	default:
 		return stored.Key[len(stored.Key)-int(keyBytes):]
 	}
+}
+
+// GetPayload returns the payload in a result of Entry.ToPair.
+func GetPayload(stored kv.Pair) []byte {
+	_, lengthBytes := binary.Uvarint(stored.Value)
+	return stored.Value[max(lengthBytes, 0):]
 }

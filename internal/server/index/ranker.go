@@ -18,7 +18,7 @@ type Ranker interface {
 
 // Reader reads at one snapshot, with the writes of the run applied.
 type Reader interface {
-	// Scan calls visit for each entry of span until visit returns false. It reads in batches, the first of expectedCount entries.
+	// Scan calls visit for each entry of span until visit returns false. expectedCount sizes its storage reads. visit must not call the Reader.
 	Scan(span kv.Span, reverse bool, expectedCount int, visit func(entry kv.Pair) bool) error
 	// PrefetchRanges prepares forward scans of spans in one storage round trip.
 	PrefetchRanges(spans []kv.Span, expectedCount int) error

@@ -61,7 +61,7 @@ func (s *Session) appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, ch
 		}
 		for _, entry := range entries {
 			isOld := hasEntry(oldEntries, entry)
-			if isOld && !change.changesExpiry {
+			if isOld && !change.changesExpiry && bytes.Equal(entry.Payload, oldEntries[0].Payload) {
 				continue
 			}
 			if !isOld || isBackfilling {

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -17,6 +19,26 @@ type indexReader struct {
 
 // Scan implements index.Reader.
 func (r indexReader) Scan(span kv.Span, reverse bool, expectedCount int, visit func(entry kv.Pair) bool) error {
+	session := r.session
+	if session.writes != nil {
+		return r.scanWithWrites(span, reverse, expectedCount, visit)
+	}
+	limitErr := session.chargeRead(0)
+	if limitErr != nil || session.err != nil || bytes.Compare(span.Start, span.End) >= 0 {
+		return cmp.Or(session.err, limitErr)
+	}
+	err := session.call.Snapshot.Scan(span, reverse, expectedCount, func(key, stored []byte) bool {
+		limitErr = session.chargeRead(len(key))
+		return limitErr == nil && visit(kv.Pair{Key: key, Value: stored})
+	})
+	if err != nil {
+		return session.Abort(err)
+	}
+	return limitErr
+}
+
+// scanWithWrites reads in batches, so its read set may extend beyond the last entry visited.
+func (r indexReader) scanWithWrites(span kv.Span, reverse bool, expectedCount int, visit func(entry kv.Pair) bool) error {
 	iterator := r.session.newIterator(r.index, reverse, expectedCount)
 	defer iterator.Close()
 	iterator.omitsRows = true

@@ -97,6 +97,9 @@ func (f *offerFixture) writeOffer(t *rapid.T, session *Session, target *schema.T
 		row.rate, row.position = value.NewNumber(rateGenerator.Draw(t, "rate")), new(pointGenerator.Draw(t, "position"))
 	}
 	row.text = strings.Join(rapid.SliceOfN(wordGenerator, 0, 4).Draw(t, "words"), " ")
+	if shape == 7 { // too long for a signature
+		row.text += " dd ee ff gg hh ii jj kk ll mm nn oo pp qq rr ss tt uu vv ww xx yy 00 11 22 33 44 55 66 77 88 99"
+	}
 	require.NoError(t, session.Put(target, row.listFields()))
 	f.rows[row.id] = row
 }
@@ -290,7 +293,7 @@ func (f *offerFixture) checkSearch(t *rapid.T, session *Session) {
 		if termIndex < 0 || slices.ContainsFunc(words[:len(words)-1], func(word string) bool { return !slices.Contains(terms, word) }) {
 			return ""
 		}
-		return fmt.Sprint(terms[termIndex], " ", len(terms))
+		return fmt.Sprintf("%s %03d", terms[termIndex], len(terms))
 	}
 	slices.SortStableFunc(rows, func(a, b offer) int { return cmp.Compare(getRank(a), getRank(b)) })
 	expected, count := []float64{}, rapid.SampledFrom([]int{1, 3, 1000}).Draw(t, "count")
@@ -302,6 +305,7 @@ func (f *offerFixture) checkSearch(t *rapid.T, session *Session) {
 	require.Equal(t, expected, readIDs(t, session, query, count))
 }
 
+// No other parallel test may use the generators, which are not safe for concurrent use.
 func TestIndexTypesMatchAFullScan(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -333,7 +337,6 @@ func TestIndexTypesMatchAFullScan(t *testing.T) {
 }
 
 func TestWriteThatChangesResultOfAnIndexTypeTouchesReadSet(t *testing.T) {
-	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newOfferFixture(t)
 		f.commitOffers(t, f.offers, 40)

@@ -13,7 +13,7 @@ import (
 const (
 	maxBatchSize = 4096
 	// entriesPerRow is about how many consecutive entries cost as much to read as one row.
-	entriesPerRow = 16
+	entriesPerRow = 8
 )
 
 // query searches the keys that start with prefix.
@@ -25,6 +25,7 @@ type query struct {
 	lastTerm   string
 	matches    *index.Matches
 
+	required   signature
 	lists      []termList // of wholeTerms
 	unread     kv.Span    // of the entries of lastTerm, which are in the order of the ranks
 	matchCount int
@@ -59,8 +60,11 @@ func (q *query) getRowSuffix(entry kv.Pair) []byte {
 	return suffix
 }
 
-// isExcluded reports whether the lists prove that the row of entry lacks one of wholeTerms.
+// isExcluded reports whether its signature or the lists prove that the row of entry does not match.
 func (q *query) isExcluded(entry kv.Pair) bool {
+	if !q.required.mayBeIn(index.GetPayload(entry)) {
+		return true
+	}
 	suffix := q.getRowSuffix(entry)
 	return slices.ContainsFunc(q.lists, func(list termList) bool {
 		position, isFound := slices.BinarySearchFunc(list.entries, suffix, func(listed kv.Pair, suffix []byte) int {
@@ -71,7 +75,7 @@ func (q *query) isExcluded(entry kv.Pair) bool {
 }
 
 // findMatches checks the rows of lastTerm in the order of their ranks, until it has enough. In each round it also reads on in the
-// entries of the other terms, which exclude most rows unread. Once one of those terms has few rows compared with a round, it checks
+// entries of the other terms. Once one of those terms has few rows left that are not excluded, it checks
 // those rows instead. So the rarest term bounds the cost.
 func (q *query) findMatches() error {
 	newSpan := func(start []byte) kv.Span { return kv.Span{Start: start, End: kv.GetPrefixEnd(start)} }
@@ -81,7 +85,9 @@ func (q *query) findMatches() error {
 		q.unread.Start = start
 	}
 	spans := []kv.Span{q.unread}
+	q.required.addStart(q.lastTerm)
 	for _, term := range q.wholeTerms {
+		q.required.addTerm(term)
 		span := newSpan(value.NewString(term).AppendKey(slices.Clip(q.prefix)))
 		q.lists, spans = append(q.lists, termList{unread: span}), append(spans, span)
 	}
@@ -99,8 +105,11 @@ func (q *query) findMatches() error {
 			return err
 		}
 		for _, list := range q.lists {
-			if list.isComplete && len(list.entries) <= 4*batchSize {
-				return q.reader.VisitRows(slices.DeleteFunc(slices.Clone(list.entries), q.isExcluded), q.checkListedRow)
+			if !list.isComplete {
+				continue
+			}
+			if candidates := slices.DeleteFunc(slices.Clone(list.entries), q.isExcluded); len(candidates) <= 2*batchSize {
+				return q.reader.VisitRows(candidates, q.checkListedRow)
 			}
 		}
 	}

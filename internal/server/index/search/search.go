@@ -1,5 +1,5 @@
 // Package search is the full-text index. A row has one entry for each distinct term of its text, at (filter fields, term, number of
-// terms, primary key). See journal/search-indexes.md.
+// terms, primary key), whose payload is the signature of the row. See journal/search-indexes.md.
 //
 // A row matches if it has every term of the query; the last may be the start of a term. The rank of a row is the suffix of the key
 // of its first term with that start. So exact matches and short texts come first, and a scan can stop at the last row of the result.
@@ -61,9 +61,14 @@ func (k Kind) AppendEntries(dst []index.Entry, fields []value.Value, primaryKey 
 		return dst, function.NewLimitError("%v: the %d distinct terms of field %q exceed the limit of %d", k, len(terms), k.ValueFields[0].Name, MaxRowTermCount)
 	}
 	prefix, err := filter.AppendPrefix(nil, k.Descriptor, fields)
+	var summary signature
+	for _, term := range terms {
+		summary.addTerm(term)
+	}
+	payload := summary.encode()
 	for _, term := range terms {
 		key := append(make([]byte, 0, len(prefix)+len(term)+len(primaryKey)+3), prefix...)
-		dst = append(dst, index.Entry{Key: appendRank(key, term, len(terms), primaryKey)})
+		dst = append(dst, index.Entry{Key: appendRank(key, term, len(terms), primaryKey), Payload: payload})
 	}
 	return dst, err
 }

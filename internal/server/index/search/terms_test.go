@@ -44,5 +44,8 @@ func TestTermsAreStable(t *testing.T) {
 		}
 		_, _ = fmt.Fprintln(digest, appendTerms(nil, text.String(), true))
 	}
+	var stored signature
+	stored.addTerm("freight")
+	require.Equal(t, "00208010000000002000000000000003", fmt.Sprintf("%x", stored.encode()), "a query must compute the bits that were stored")
 	require.Equal(t, "4d1b581f759b2531", fmt.Sprintf("%x", digest.Sum(nil)[:8]))
 }
