@@ -21,8 +21,15 @@ A marker also makes a batch idempotent, so a takeover or a restore in the middle
 
 The fold lists the deltas outside its transaction, and then reads only their keys. So it conflicts with no writer.
 
+## Evidence
+
+At 5,000 commits a second into one group, a read of the total took about 0.25 ms, most of it in the cache. docs/performance.md has the latencies.
+
+One run on real processes added an index of each kind to 20,000 rows under writes. The deploying server and a storage node were killed during the backfill, and 16 kills and pauses followed. After 33,839 commits, all of 31
+queries and every result of a subscription had equaled a full scan.
+
 ## Cost
 
 - One key for each changed group in a commit, which may add a region to the commit, and later its deletion.
-- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that.
+- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that. It is up to 1.5 million keys at 5,000 commits a second, and was not measured.
 - A fold runs the subscribers of its prefixes again.

@@ -41,7 +41,7 @@ Entries are merged by the bytes after the conditions, then by span. One key is t
 | The same, with batches of one | Minimal | One round trip for each row |
 | **Merge the entries, then prefetch the rows of the merged batch** | Each span up to its first unused entry | One round trip |
 
-The spans of a cold query are still read one after another, since a snapshot can prefetch only keys.
+A cold query loads the starts of all its spans in one round trip, with `Snapshot.PrefetchRanges`.
 
 ## Older servers
 

@@ -32,7 +32,10 @@ it read twice as many entries, and each entry in a read set is also a reason to 
 | Rows only | 463 | 1.9 | 79 |
 | Entries of the other terms | 866 | not measured | 487 |
 | Signatures | 564 | 0.7 | 30 |
-ROW
+| Signatures, and scans without batches | 575 | 0.5 | 62 |
+
+The latencies mostly show the other load on the machine. On eight quiet cores, the second version had a first result p99 of 38 to 46 ms; the later versions were not measured there.
+
 ## Cost
 
 One key for each distinct term. A change of a filter field, or of any term of a short text, rewrites all entries of the row. In a text too long for a signature, only a change of the number of terms does, up to 255.

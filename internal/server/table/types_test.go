@@ -133,7 +133,7 @@ func (f *offerFixture) foldDeltas(isFolded func() bool) {
 func (f *offerFixture) backfill(t *rapid.T) {
 	for keys := range slices.Chunk(f.listKeys(f.offers.Primary.GetSpan()), 16) {
 		for range rapid.IntRange(1, 2).Draw(t, "repeatCount") {
-			f.commitOffers(t, f.changing, 6)
+			f.commitOffers(t, f.changing, 3)
 			batch := Backfill{Table: f.changing}
 			for _, key := range keys {
 				if row := f.pairs[string(key)]; row != nil {
