@@ -58,4 +58,3 @@ In the earlier runs, one row took 10,431 to 10,543 commits/s against 10,449 to 1
 - A herd leaves no processor idle, so the runtime polls the network later, and bystanders wait longer beside it.
 - First runs take turns with late re-runs instead of waiting for them.
 - Without a token, nothing tells one client with many connections from many clients. Such a client delays the others at its address by one round of its connections.
-- Scheduled jobs still have their own semaphore, outside this queue.

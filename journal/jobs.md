@@ -45,6 +45,10 @@ At first a job lost its slot in the gate when its transaction timed out. A burst
 were about to expire, and a test saw 12 jobs computing at once. Now only the wait expires. A slot is revoked at twice the timeout, for a Go
 function that never returns.
 
+The gate was later replaced by the [fair queue](fair-queue.md), which deleted its 142 lines. The gate had let jobs compute beside the queue's workers, so a busy server had nearly twice as many
+computing goroutines as processors. Now one slow function gets half of the processors, and all together one more, so a burst of one function takes up to twice as long. A Go function that never
+returns keeps its processor, as it does in a client's mutation.
+
 One cost remains: a standby server takes over when the oldest due job stays in place for a second, so in such a burst it repeats some of the work.
 
 ## Recurring jobs

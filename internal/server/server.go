@@ -168,7 +168,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	}
 	s.jobs = job.NewRunner(job.Config{
 		Store: config.Store, Transactor: transactor, Catalog: s.catalog, Actions: s.actions, LeaseDuration: config.JobLeaseDuration,
-		GetTime: getJobTime, Registerer: config.Registry, Logger: config.Logger,
+		Pool: s.pool, GetTime: getJobTime, Registerer: config.Registry, Logger: config.Logger,
 	})
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}

@@ -385,6 +385,9 @@ func (s *Snapshot) IsUnchangedSince(readSet ReadSet, since kv.Timestamp) bool {
 	return change.Timestamp == 0
 }
 
+// SetBlocker replaces Options.Blocker, for a run of which only a part has a worker.
+func (s *Snapshot) SetBlocker(blocker Blocker) { s.options.Blocker = blocker }
+
 func (s *Snapshot) runBlocking(wait func()) {
 	if blocker := s.options.Blocker; blocker != nil {
 		blocker.BeginBlocking()

@@ -36,7 +36,7 @@ func (s *lossyStore) StartCommit(transaction *kv.Transaction, timeout time.Durat
 // newIdleRunner returns a runner that runs no job until it is started.
 func (c *cluster) newIdleRunner(store kv.Store) *job.Runner {
 	node := c.startNode(store)
-	c.runner = job.NewRunner(job.Config{Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	c.runner = job.NewRunner(job.Config{Pool: newPool(c.T, store), Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
 	return c.runner
 }
 

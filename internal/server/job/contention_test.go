@@ -62,7 +62,7 @@ func TestWriteDoesNotWaitForAllSlowJobsOfItsRow(t *testing.T) {
 	node := catalogtest.StartApp(t, store, newCounterApp())
 	node.MustCall(t, "counter:schedule", fmt.Sprintf(`{"id":0,"jobCount":%d}`, jobCount))
 
-	runner := job.NewRunner(job.Config{Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	runner := job.NewRunner(job.Config{Pool: newPool(t, store), Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -105,15 +105,16 @@ func findFailure(err error) *function.Error {
 // commitJob tries again with a longer timeout if the function, with its waits for a CPU, used it up.
 func (a *attempt) commitJob(ctx context.Context) error {
 	for timeout := storageTimeout; ; {
-		pass := a.gate.newPass(ctx, a.key, timeout)
+		lifetime, cancel := context.WithTimeout(ctx, timeout)
+		compute := &computation{Runner: a.Runner, ctx: lifetime}
 		err := a.transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-			return a.runFunction(pass, snapshot, at)
+			return a.runFunction(compute, snapshot, at)
 		})
-		pass.close()
-		if err == nil || findFailure(err) != nil || pass.busyTime < timeout/2 || ctx.Err() != nil {
+		cancel()
+		if err == nil || findFailure(err) != nil || compute.busyTime < timeout/2 || ctx.Err() != nil {
 			return err
 		}
-		timeout = storageTimeout + 2*pass.busyTime
+		timeout = storageTimeout + 2*compute.busyTime
 	}
 }
 
@@ -142,7 +143,7 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	return err
 }
 
-func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 	if err := a.loadJob(snapshot, at); err != nil {
 		return nil, err
 	}
@@ -166,7 +167,7 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
 	a.dropLease() // a deploy has changed the kind
-	result, err := pass.runFunction(callee, &call, a.GetTime)
+	result, err := compute.runFunction(a.job.Function, callee, &call)
 	if err != nil {
 		return nil, err
 	}

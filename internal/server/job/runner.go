@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/function"
@@ -71,6 +72,7 @@ type Config struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Catalog    Catalog
+	Pool       *batch.Pool
 	Actions    *action.Runner
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -86,8 +88,8 @@ type Config struct {
 type Runner struct {
 	Config
 	metrics
+	flow                 batch.Flow // the cause of all computations
 	watcher              *watcher
-	gate                 gate
 	recurrences          atomic.Pointer[recurrences] // as last loaded
 	recurrencesSemaphore chan struct{}               // serializes updateRecurrences; a wait for a mutex would stop the virtual clock of a test
 
@@ -102,7 +104,8 @@ type Runner struct {
 	mutex        sync.Mutex
 	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
 	deferredJobs []deferredJob
-	backlogs     map[string][][]byte // by function; see addToBacklog
+	flows        map[string]*batch.Flow // by function
+	backlogs     map[string][][]byte    // by function; see addToBacklog
 
 	// The task of Run owns these fields.
 	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
@@ -124,7 +127,7 @@ func NewRunner(config Config) *Runner {
 	}
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, firstLeaseDuration)
 	r := &Runner{
-		Config: config, watcher: newWatcher(config.Store), gate: gate{freeCount: getGateCapacity()}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
+		Config: config, watcher: newWatcher(config.Store), flows: map[string]*batch.Flow{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
 		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string][][]byte{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
 	r.recurrences.Store(&recurrences{isStored: true})

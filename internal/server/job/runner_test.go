@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
@@ -113,7 +113,7 @@ func (c *cluster) startRunner() (stop func()) {
 	node := c.startNode(c.store)
 	c.registry = prometheus.NewRegistry()
 	runner := job.NewRunner(job.Config{
-		Store: c.store, Transactor: node.Transactor, Catalog: node, Registerer: c.registry, Logger: slog.New(slog.DiscardHandler), RetryDelays: c.retryDelays,
+		Pool: newPool(c.T, c.store), Store: c.store, Transactor: node.Transactor, Catalog: node, Registerer: c.registry, Logger: slog.New(slog.DiscardHandler), RetryDelays: c.retryDelays,
 	})
 	c.runner = runner
 	ctx, cancel := context.WithCancel(c.Context())
@@ -258,10 +258,17 @@ func TestIdleRunnerReadsNothing(t *testing.T) {
 	}, catalogtest.Timeout, time.Millisecond)
 }
 
-// The jobs stand in for computation with a sleep. Together they need the gate for longer than the timeout of a transaction.
+const processorCount = 4
+
+func newPool(t testing.TB, store kv.Store) *batch.Pool {
+	pool := batch.NewPool(host.NewSystem(), processorCount, store.Flush)
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+// The jobs stand in for computation with a sleep. Together they need the processors for longer than the timeout of a transaction.
 func TestBurstOfLongJobsCommits(t *testing.T) {
-	gateCapacity := max(2, runtime.GOMAXPROCS(0)-1)
-	jobCount := min(128, 15*gateCapacity)
+	const jobCount = 15 * processorCount / 2
 	var computingCount, maxComputingCount atomic.Int64
 	c := newGoCluster(t, func() *readset.App {
 		app := readset.NewApp()
@@ -295,5 +302,5 @@ func TestBurstOfLongJobsCommits(t *testing.T) {
 	}
 	c.startRunner()
 	c.requireCounts(0, fmt.Sprint(jobCount))
-	require.LessOrEqual(t, int(maxComputingCount.Load()), gateCapacity)
+	require.LessOrEqual(t, int(maxComputingCount.Load()), processorCount)
 }

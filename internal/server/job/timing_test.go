@@ -15,6 +15,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
@@ -52,11 +53,14 @@ func insertRow(call *function.Call) (outcome function.Outcome, err error) {
 	return function.Outcome{Writes: []kv.Pair{{Key: key, Value: []byte("1")}}}, err
 }
 
+const processorCount = 4
+
 // fixture runs in virtual time, so that its delays do not depend on the machine's load.
 type fixture struct {
 	*testing.T
 	store *kvtest.Store
 	app   *testApp
+	pool  *batch.Pool // of the last runner
 }
 
 func runFixture(t *testing.T, test func(f *fixture)) {
@@ -69,8 +73,10 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 func (f *fixture) startRunner(store kv.Store) (stop func()) {
 	system := host.NewSystem()
 	rowCache := cache.New(cache.Config{Host: system, Store: store})
+	pool := batch.NewPool(system, processorCount, store.Flush)
+	f.pool = pool
 	runner := NewRunner(Config{
-		Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rowCache}),
+		Pool: pool, Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rowCache}),
 		Catalog: f.app, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(f.Context())
@@ -79,6 +85,7 @@ func (f *fixture) startRunner(store kv.Store) (stop func()) {
 	stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
+		pool.Close()
 		rowCache.Close()
 	})
 	f.Cleanup(stop)
@@ -98,6 +105,31 @@ func (f *fixture) countRows(prefix string) (rowCount int) {
 		rowCount, span.Start = rowCount+len(results[0].Pairs), results[0].ResumeKey
 	}
 	return rowCount
+}
+
+func TestLongJobsTakeTurnsInTheFairQueue(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const jobCount, runTime = 60, time.Second
+		var computingCount atomic.Int64
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			outcome, err := insertRow(call)
+			computingCount.Add(1)
+			defer computingCount.Add(-1)
+			time.Sleep(runTime)
+			return outcome, err
+		}
+		f.startRunner(f.store)
+		for range jobCount {
+			f.store.Write(newJobWrite("xRead"))
+		}
+		time.Sleep(3*runTime + runTime/2)
+		require.EqualValues(f, processorCount/2, computingCount.Load())
+		waitTime := make(chan time.Duration)
+		f.pool.AddTo(batch.Route{Class: batch.Update}, batch.JobFunc(func(w *batch.Worker) { waitTime <- w.GetWaitTime() }))
+		require.Zero(f, <-waitTime)
+		time.Sleep(jobCount * runTime) // the last jobs wait for longer than the timeout of a transaction
+		require.Equal(f, jobCount, f.countRows("xRead"))
+	})
 }
 
 // interceptedStore replaces the commits of a kv.Store.
