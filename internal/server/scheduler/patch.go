@@ -17,9 +17,18 @@ import (
 // DefaultPatchCheckInterval is the Config.PatchCheckInterval of a production server. Its checks cost under 1 µs for each patch.
 const DefaultPatchCheckInterval = 256
 
+// After maxObstacleStreak patches of a function in a row have met an obstacle, only one in obstacleProbeInterval is tried,
+// except in a herd. A failed patch costs a tenth of a run in Go.
+const (
+	maxObstacleStreak     = 64
+	obstacleProbeInterval = 16
+)
+
 // patchProfile is what the scheduler has learned about patching one function.
 type patchProfile struct {
 	patchCount atomic.Uint64
+	// obstacleStreak counts the refreshes since the last patch that have met an obstacle, or have not tried.
+	obstacleStreak atomic.Uint64
 	// obstacle is a recent reason for a run instead of a patch, or nil.
 	obstacle atomic.Pointer[patch.Obstacle]
 	// mismatchedVersion is a version of the function that is not patched, since a patch has differed from a run. It may be nil.
@@ -95,6 +104,9 @@ func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (
 	if isOutdatedAt(r.validUntil, r.stamp.Timestamp) || mismatched != nil && *mismatched == functionVersion {
 		return patchedRun{}, false
 	}
+	if !r.class.IsHerd() && !q.profile.shouldTryPatch() {
+		return patchedRun{}, false
+	}
 	r.changedKeys = patch.KeyFilter(q.cell.changedKeys.Load())
 	if q.isRemoved.Load() {
 		return patchedRun{}, false // its cell may have passed to another query
@@ -105,7 +117,20 @@ func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (
 		q.profile.recordObstacle(w.patcher.Obstacle)
 		return patchedRun{}, false
 	}
+	q.profile.endObstacleStreak()
 	return run, true
+}
+
+// endObstacleStreak writes only on a change, since all workers share the profile.
+func (p *patchProfile) endObstacleStreak() {
+	if p.obstacleStreak.Load() != 0 {
+		p.obstacleStreak.Store(0)
+	}
+}
+
+// shouldTryPatch is false for most refreshes of a function that looks at the fields that change.
+func (p *patchProfile) shouldTryPatch() bool {
+	return p.obstacleStreak.Load() < maxObstacleStreak || p.obstacleStreak.Add(1)%obstacleProbeInterval == 0
 }
 
 // patchRun advances run from the label of r to r.stamp, or reports false if that needs the function. The new trace shares the
@@ -132,6 +157,9 @@ func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
 // recordObstacle samples, since all workers share the profile.
 func (p *profile) recordObstacle(obstacle patch.Obstacle) {
 	const sampleInterval = 64
+	if obstacle.RowKey != nil {
+		p.obstacleStreak.Add(1)
+	}
 	if obstacle.RowKey != nil && (p.obstacle.Load() == nil || p.runCount.Load()%sampleInterval == 0) {
 		p.obstacle.Store(&patch.Obstacle{RowKey: bytes.Clone(obstacle.RowKey), ColumnID: obstacle.ColumnID})
 	}
