@@ -23,7 +23,18 @@ test-go test-quick test-race: export RAPID_SEED ?= 1
 # The servers that tests start compare every patched result with a run.
 test-go test-quick test-race test-typescript: export READSET_PATCH_CHECK_INTERVAL = 1
 test-go:
-	go test -timeout 30m ./...
+	$(MAKE) -j3 $(GO_TEST_PARTS)
+
+# The tests of released data share fixed ports and set the environment, so they run one at a time, in a process beside the others.
+GO_TEST_PARTS := test-part-packages test-part-integration test-part-releases
+.PHONY: $(GO_TEST_PARTS)
+GO_TEST = go test -timeout 30m $(GO_TEST_FLAGS)
+test-part-packages:
+	$(GO_TEST) -skip '$(SKIPPED)' $$(go list ./... | grep -vE '/internal/testing/(integration$(EXCLUDED))(/|$$)')
+test-part-integration:
+	$(GO_TEST) -skip '^TestRelease$(if $(SKIPPED),|$(SKIPPED))' ./internal/testing/integration/...
+test-part-releases:
+	$(GO_TEST) -run '^TestRelease' ./internal/testing/integration
 
 test-quick:
 	go test $$(go list ./... | grep -vE '/internal/(testing/|storage$$|server/(gateway|typescript)$$)|/cmd/|/client$$')
@@ -36,8 +47,8 @@ SERIAL_JAVASCRIPT := Match(es)?Node|TestGeneratedPatches|TestBundleStoresALibrar
 test-race: SKIPPED := $(SERIAL_JAVASCRIPT)|DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
 test-race: node_modules/.package-lock.json
 	rm -rf bin/races && mkdir -p bin/races
-	GORACE="log_path=$(CURDIR)/bin/races/report" go test -race -count 1 -timeout 30m -skip '$(SKIPPED)' \
-		$$(go list ./... | grep -vE '/internal/testing/(model|simulation)(/|$$)'); \
+	GORACE="log_path=$(CURDIR)/bin/races/report" $(MAKE) -j3 $(GO_TEST_PARTS) \
+		GO_TEST_FLAGS='-race -count 1' SKIPPED='$(SKIPPED)' EXCLUDED='|model|simulation'; \
 		status=$$?; ! grep -rh '' bin/races && exit $$status
 
 test-typescript: node_modules/.package-lock.json
