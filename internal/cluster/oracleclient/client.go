@@ -1,6 +1,6 @@
 // Package oracleclient gets timestamps from the oracle, for storage nodes and subscription servers alike.
 //
-// A request goes to the oracle's leader and to the other voters at once. A timestamp of a term is accepted when a
+// A request goes to the oracle's leader and to enough other voters for a quorum (witnesses.go) at once. A timestamp of a term is accepted when a
 // quorum has reported that term, in answer to a request that was sent after the caller asked. No later leader
 // existed then, so the timestamp exceeds every one that was issued before, and it costs one round trip.
 //
@@ -55,6 +55,8 @@ type Client struct {
 	// confirmed holds, among others that have ended, the grants whose batch is confirmed.
 	confirmed []*pendingGrant
 
+	witnessOffset uint64 // see chooseWitnesses
+
 	relay        relayChoice
 	relayTimeout time.Duration // see assessRelay
 	windowSize   int           // the number of batches that may be in flight
@@ -72,8 +74,12 @@ type batch struct {
 	retryTime           time.Duration
 	requestID           uint64
 	sendTime            time.Duration
-	answer              *wire.Timestamps   // the leader's
-	reports             []*wire.Timestamps // of all replicas
+	// spareWitnesses are the voters that have not been asked. They are asked at spareTime, unless that is 0.
+	spareWitnesses []string
+	spareTime      time.Duration
+	witnessOffset  uint64
+	answer         *wire.Timestamps   // the leader's
+	reports        []*wire.Timestamps // of all replicas
 }
 
 func (b *batch) getStampCount() int { return len(b.stampCallbacks) + b.forwardedStampCount }
@@ -189,6 +195,7 @@ func hasEnded(pending *pendingGrant) bool { return pending.hasEnded }
 func (c *Client) Flush(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.askSpareWitnesses(now)
 	if len(c.next.stampCallbacks)+len(c.next.grants)+len(c.next.forwarded) == 0 || len(c.inFlight) >= c.windowSize {
 		return
 	}
@@ -240,22 +247,16 @@ func (c *Client) sendBatch(sent *batch, isRepeated bool) {
 	for _, pending := range sent.grants {
 		request.Grants = append(request.Grants, pending.request)
 	}
-	newMessage := func(request *wire.TimestampsRequest) *wire.Message {
-		return &wire.Message{RequestId: sent.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_TimestampsRequest{TimestampsRequest: request}}
-	}
 	if request.IsRelayed {
-		c.config.Send(sent.relayAddress, newMessage(request))
+		c.sendRequest(sent.relayAddress, sent, request)
 		return
 	}
-	c.config.Send(c.leaderAddress, newMessage(request))
-	var buffer [8]string
-	witnesses := slices.DeleteFunc(c.appendVoterAddresses(buffer[:0]), func(address string) bool { return address == c.leaderAddress })
-	if len(witnesses) <= 2 && !isRepeated && slices.Contains(witnesses, c.config.Address) {
-		witnesses = append(witnesses[:0], c.config.Address) // it completes the quorum without a packet
-	}
-	for _, address := range witnesses {
-		c.config.Send(address, newMessage(&wire.TimestampsRequest{}))
-	}
+	c.sendRequest(c.leaderAddress, sent, request)
+	c.askWitnesses(sent, c.chooseWitnesses(sent, isRepeated))
+}
+
+func (c *Client) sendRequest(address string, sent *batch, request *wire.TimestampsRequest) {
+	c.config.Send(address, &wire.Message{RequestId: sent.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_TimestampsRequest{TimestampsRequest: request}})
 }
 
 // GetVoterAddresses returns the addresses of the system region's voters.
@@ -301,6 +302,8 @@ func (c *Client) Receive(from string, requestID uint64, answer *wire.Timestamps,
 		if sent := c.inFlight[index]; sent.addAnswer(answer, isFromLeader) {
 			c.inFlight = slices.Delete(c.inFlight, index, index+1)
 			completions = c.completeBatch(sent, now, completions)
+		} else if isFromLeader {
+			sent.scheduleSpareWitnesses(now)
 		}
 	}
 	c.sendRelayAnswers()

@@ -170,7 +170,7 @@ func TestWaitingGrantIsRepeatedUnchangedWithBackoffUntilCancelled(t *testing.T) 
 }
 
 func TestRequestGoesToTheLeaderAndEnoughWitnesses(t *testing.T) {
-	for address, expected := range map[string][]string{"": {"1", "2", "3"}, "1": {"1", "2", "3"}, "3": {"1", "3"}, "4": {"1", "2", "3"}} {
+	for address, expected := range map[string][]string{"": {"1", "3"}, "1": {"1", "3"}, "2": {"1", "2"}, "3": {"1", "3"}, "4": {"1", "3"}} {
 		c := newTestClient(address, 4)
 		c.requestGrant()
 		require.Equal(t, expected, c.addresses)
@@ -178,6 +178,29 @@ func TestRequestGoesToTheLeaderAndEnoughWitnesses(t *testing.T) {
 		require.Equal(t, []string{"1", "2", "3"}, c.addresses[len(expected):])
 		require.Len(t, c.toLeader, 2)
 	}
+}
+
+func TestSlowWitnessCostsTwoRoundTripsOnce(t *testing.T) {
+	c := newTestClient("", 4)
+	for range 2 {
+		c.RequestStamp(c.record)
+		c.Flush(0)
+	}
+	c.advanceTime(2 * time.Millisecond)
+	c.receive(1, newAnswer(1, 5, 10))
+	c.receive(2, newAnswer(1, 5, 11))
+	c.advanceTime(2*time.Millisecond - 1)
+	require.Equal(t, []string{"1", "3", "1", "3"}, c.addresses)
+	c.advanceTime(1)
+	require.Equal(t, []string{"2", "2"}, c.addresses[4:])
+	require.Empty(t, c.timestamps)
+	c.receive(1, newReport(2, 5))
+	c.receive(2, newReport(2, 5))
+	require.Equal(t, []kv.Timestamp{10, 11}, c.timestamps)
+
+	c.RequestStamp(c.record)
+	c.Flush(c.now)
+	require.Equal(t, []string{"1", "2"}, c.addresses[6:])
 }
 
 func TestClientFollowsTheHighestTerm(t *testing.T) {
