@@ -22,6 +22,9 @@ const (
 // collection is a leader's progress in raising its region's floors.
 type collection struct {
 	transactionFloorTime, sweepTime time.Duration
+	// maxAgedTimestamp is that of the newest write before the period began, or 0 if it is unknown. A sweep clears the count of those
+	// writes, so its floor must have passed them. The period's length does not ensure that, since an idle node's oracle time is old.
+	maxAgedTimestamp kv.Timestamp
 }
 
 // newCollection continues the period of sweeps that an earlier leader began. A region without unswept writes gets its own phase
@@ -36,7 +39,11 @@ func newCollection(a *actor) collection {
 	case hasRecentWrites(state):
 		elapsed = period
 	}
-	return collection{transactionFloorTime: a.now, sweepTime: a.now - elapsed}
+	c := collection{transactionFloorTime: a.now, sweepTime: a.now - elapsed}
+	if !hasRecentWrites(state) {
+		c.maxAgedTimestamp = state.Applied.MaxCommitTimestamp
+	}
+	return c
 }
 
 func hasRecentWrites(state *region.State) bool {
@@ -45,6 +52,10 @@ func hasRecentWrites(state *region.State) bool {
 
 func (l *leader) proposeCollect(collect *format.Collect, onApplied func(*wire.Failure)) {
 	l.Propose(&format.Command{Body: &format.Command_Collect{Collect: collect}}, onApplied != nil, onApplied)
+}
+
+func (l *leader) proposeNewPeriod(collect *format.Collect) {
+	l.proposeCollect(collect, func(*wire.Failure) { l.collection.maxAgedTimestamp = l.state.Applied.MaxCommitTimestamp })
 }
 
 // computeFloor returns the timestamp that was current retention ago. A floor never falls, so it follows only what the oracle
@@ -70,7 +81,7 @@ func (l *leader) collect() bool {
 // last time, and has every replica sweep below them.
 func (l *leader) collectVersions() {
 	t, c := l.table, &l.collection
-	if l.now-c.sweepTime < t.Tuning.VersionRetention {
+	if l.now-c.sweepTime < t.Tuning.VersionRetention || t.computeFloor(t.Tuning.VersionRetention) < c.maxAgedTimestamp {
 		return
 	}
 	c.sweepTime = l.now
@@ -99,7 +110,7 @@ func (l *leader) collectVersions() {
 		collect.RepeatsSweep = isProtected
 		l.proposeSweep(collect, limitMillis)
 	} else if needsNewPeriod {
-		l.proposeCollect(collect, nil)
+		l.proposeNewPeriod(collect)
 	}
 }
 
@@ -143,7 +154,7 @@ func (l *leader) proposeSweep(collect *format.Collect, limitMillis uint64) {
 			}
 		}
 		return nil
-	}, l.guardCall(func() { l.proposeCollect(collect, nil) }))
+	}, l.guardCall(func() { l.proposeNewPeriod(collect) }))
 }
 
 // getVersionFloor returns the oldest timestamp that must stay readable, and whether a backup or an
