@@ -84,10 +84,12 @@ func TestLargeDataLoad(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	status := c.waitUntilSettled(10 * time.Second)
-	// The first region takes as much as it may without splitting again.
-	for status.Info.GetClusterVersion() >= clusterversion.Merges && status.Regions[1].ByteCount+status.Regions[2].ByteCount < uint64(*largeMebibytes)<<20*48/100 {
-		require.NoError(t, c.client.MergeRegion(status.Regions[2].Region.Id, testTimeout))
-		status = c.waitUntilSettled(time.Second)
+	if status.Info.GetClusterVersion() >= clusterversion.Merges { // the first region gets nearly the half at which it would split
+		end := getKey(getLargeRowName(largeStreamCount/2-1, 0))
+		require.NoError(t, c.client.PresplitRegions([][]byte{end}, testTimeout))
+		for status = c.waitUntilSettled(5 * time.Second); !slices.Equal(status.Regions[1].Region.End, end); status = c.waitUntilSettled(time.Second) {
+			require.NoError(t, c.client.MergeRegion(status.Regions[2].Region.Id, testTimeout))
+		}
 	}
 	c.logSizes(status)
 }
