@@ -110,4 +110,14 @@ the snapshot, and the largest regions start first. That replaced the backlogs. I
 | 5, 5, 5, 5 | 452 s | 452 s | 301 s | 309 s |
 | 10, 10 | 301 s | 601 s | 301 s | 308 s |
 
+On real nodes (`TestLargeDataRepair`): three nodes with 9 GiB each, on a quiet machine of 32 cores, with the stores in memory, `--snapshot-rate 128MiB` and 200 commits a second. One node is erased. The
+recipient is then killed for 3 s, and later a sender. Alternating runs; two senders need 36 s without faults:
+
+| | Regions | Repair, s | CPU of the whole run, s |
+|---|---|---|---|
+| d8c76a2 | 31 of up to 424 MiB | 69.6, 62.8, 72.2 | 132, 130, 156 |
+| Large regions | 4, of up to 4,326 MiB | 45.7, 43.4, 54.9 | 154, 173, 170 |
+
+The additional CPU was not profiled. The sweep of each resumed replica is the likely cause.
+
 Pieces from followers would also share the last region between two senders. They need a second protocol for who retains the log, and were not built.

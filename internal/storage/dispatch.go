@@ -107,7 +107,7 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 		n.outbox.sendUnmonitored(to.Address, newWatermarksMessage(n.regions, body.WatermarksRequest))
 	case *wire.Message_Watermarks:
 		n.watermarks.observe(body.Watermarks)
-		n.regions.ReceiveRemovalNotice(&wire.RemovalNotice{AbsorbedRegionIds: body.Watermarks.GetAbsorbedRegionIds()})
+		n.regions.DestroyEmptyReplicas(body.Watermarks.GetAbsorbedRegionIds())
 	default:
 		n.Reply(to, wire.NewFailure(wire.Failure_INVALID, "a storage node does not serve %T for region 0", body).ToMessage())
 	}

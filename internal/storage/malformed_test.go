@@ -208,9 +208,6 @@ func TestRandomMessagesOfEveryKindDoNoHarm(t *testing.T) {
 					message.GetRemovalNotice() != nil || message.GetOperation() != nil || message.GetPeerBatch().GetHeard() != nil {
 					message.ClusterId++
 				}
-				if watermarks := message.GetWatermarks(); watermarks != nil {
-					watermarks.AbsorbedRegionIds = nil // a removal notice
-				}
 				c.deliver(drawOne(g.Rand, 0, 0, 1), "nowhere", message)
 				c.sleep(time.Millisecond)
 			}

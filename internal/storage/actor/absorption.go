@@ -164,6 +164,24 @@ func (a *actor) observeAbsorption() {
 	}
 }
 
+// mayBeEmptyOrphan reports whether the replica has neither a leader, nor keys by which the directory could tell that its region has ended.
+func (a *actor) mayBeEmptyOrphan() bool {
+	return a.replica != nil && a.regionID != wire.SystemRegionID && a.getStoredRegion() == nil && !a.replica.KnowsLeader()
+}
+
+// DestroyEmptyReplicas takes wire.Watermarks.AbsorbedRegionIds.
+func (t *Table) DestroyEmptyReplicas(absorbedIDs []uint64) {
+	for _, regionID := range absorbedIDs {
+		if a := t.findActor(regionID); a != nil && !a.isAbsorbed.Load() {
+			a.Post(func() {
+				if a.mayBeEmptyOrphan() {
+					a.observeAbsorption()
+				}
+			}, true)
+		}
+	}
+}
+
 // retireIfAbsorbed spares the store the visits of an actor that can get no replica.
 func (a *actor) retireIfAbsorbed() {
 	if a.destroyedID == absorbedReplicaID {

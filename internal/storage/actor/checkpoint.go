@@ -27,7 +27,7 @@ func (a *actor) writePeriodicCheckpoint() {
 		r.Log.Truncate(previous.appliedIndex)
 	}
 	a.transfers.backlogBytes = min(a.transfers.backlogBytes, r.Log.GetByteCount())
-	if r.State == nil && !r.KnowsLeader() { // without keys, only the answer to this lookup can show that the region was absorbed
+	if a.mayBeEmptyOrphan() { // only the answer to this lookup can show that its region was absorbed
 		a.table.GetWatermark(a.regionID, 0)
 	}
 	hasOutcomes := r.State != nil && r.State.HasOutcomes()
