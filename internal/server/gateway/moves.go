@@ -107,10 +107,10 @@ func (g *Gateway) IsImpaired() bool { return g.isUnavailable() || g.balancer.IsI
 
 // DescribeServer returns the content of the next lease.
 func (g *Gateway) DescribeServer() membership.Lease {
-	return membership.Lease{
-		URL: g.balancer.URL, DelayMillis: max(g.balancer.TakePeakDelay(), g.plan.Load().Delay).Milliseconds(),
-		ConnectionCount: g.CountConnections(), IsUnavailable: g.isUnavailable(), IsImpaired: g.IsImpaired(),
-	}
+	lease := g.balancer.StartLease(g.getTime())
+	lease.DelayMillis = max(lease.DelayMillis, g.plan.Load().Delay.Milliseconds())
+	lease.ConnectionCount, lease.IsUnavailable, lease.IsImpaired = g.CountConnections(), g.isUnavailable(), g.IsImpaired()
+	return lease
 }
 
 // setServerURLs tells new clients the advertised URLs of the cluster, and the connected ones within a heartbeat interval.

@@ -59,13 +59,13 @@ type Plan struct {
 type Balancer struct {
 	URL string // that the server advertises, or empty
 
-	mutex         sync.Mutex
-	credit        int
-	departureTime time.Duration // of the last client that left; credit expires after it
-	peakDelay     time.Duration // since the last TakePeakDelay
-	sampleTime    time.Duration
-	timelyTime    time.Duration // when the delay was last below LateDelay
-	impairedUntil time.Duration
+	mutex                      sync.Mutex
+	credit                     int
+	departureTime              time.Duration // of the last client that left; credit expires after it
+	peakDelay                  time.Duration // since the last StartLease
+	sampleTime                 time.Duration
+	timelyTime                 time.Duration // when the delay was last below LateDelay
+	impairedUntil, outageUntil time.Duration
 }
 
 // Plan takes a Sample at now, a time of host.Host.Now.
@@ -80,11 +80,15 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	delay := min(sample.Delay, MaxDelay)
 	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
 	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
-	targets := view.ListAvailable(LateDelay)
-	if 2*len(targets) < len(view.Leases) { // most have been late too, as in an outage of storage, so the cause was not this server
+	// The feed of a busy server is about as late as its pool, so that much of delay is not due to storage.
+	storageDelay := delay - 2*sample.BusyDelay
+	if storageDelay >= LateDelay {
+		b.outageUntil = now + leaseDuration
+	}
+	if view.showsOutage() { // a server that was the last to recover is not slow
 		b.impairedUntil = 0
 	}
-	targets = slices.DeleteFunc(targets, func(lease Lease) bool { return lease.IsImpaired })
+	targets := slices.DeleteFunc(view.ListAvailable(LateDelay), func(lease Lease) bool { return lease.IsImpaired })
 	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, targets)
 	plan.IsAvoided = now < b.impairedUntil || count > fullFactor*mean
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
@@ -93,7 +97,7 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 		b.timelyTime = now
 	} else {
 		// A server that is busy moves clients only to one that is not late. In an overload of all, each move would add to it.
-		plan.MaxTargetDelay = min(delay/2, max(maxLoadDelay, delay/2-sample.BusyDelay))
+		plan.MaxTargetDelay = min(delay/2, max(maxLoadDelay, storageDelay/2))
 		targets = view.ListAvailable(plan.MaxTargetDelay)
 		if len(targets) == 0 && now-view.ReadTime > leaseDuration { // the others may have recovered since
 			targets = view.Leases
@@ -143,12 +147,13 @@ func (b *Balancer) IsImpaired(now time.Duration) bool {
 	return now < b.impairedUntil
 }
 
-// TakePeakDelay returns the highest Plan.Delay since the last call.
-func (b *Balancer) TakePeakDelay() (peak time.Duration) {
+// StartLease returns the fields of the next lease that come from samples. The delay is the highest since the last call.
+func (b *Balancer) StartLease(now time.Duration) Lease {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	peak, b.peakDelay = b.peakDelay, 0
-	return peak
+	lease := Lease{URL: b.URL, DelayMillis: b.peakDelay.Milliseconds(), HadOutage: now < b.outageUntil}
+	b.peakDelay = 0
+	return lease
 }
 
 // ListURLs returns the distinct advertised URLs of leases, in order.

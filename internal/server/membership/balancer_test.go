@@ -76,7 +76,10 @@ func TestLeaseReportsAStallThatHasEnded(t *testing.T) {
 	var b Balancer
 	b.Plan(time.Second, Sample{Delay: time.Second}, &View{})
 	b.Plan(2*time.Second, Sample{}, &View{})
-	require.Equal(t, []time.Duration{time.Second, 0}, []time.Duration{b.TakePeakDelay(), b.TakePeakDelay()})
+	require.Equal(t, Lease{DelayMillis: 1000, HadOutage: true}, b.StartLease(2*time.Second))
+	require.Equal(t, Lease{HadOutage: true}, b.StartLease(3*time.Second))
+	b.Plan(5*time.Second, Sample{Delay: time.Second, BusyDelay: time.Second / 2}, &View{})
+	require.Equal(t, Lease{DelayMillis: 1000}, b.StartLease(5*time.Second))
 }
 
 func TestExcessIsRelativeToTheServersThatCanTakeClients(t *testing.T) {
@@ -111,9 +114,10 @@ func TestServerThatRecoversLastFromAnOutageIsNotAvoided(t *testing.T) {
 		view      View
 		isAvoided bool
 	}{
-		"the leases expired":       {View{Leases: []Lease{{}, {}}, Timestamp: 5e6}, false},
-		"the others were late too": {View{Leases: []Lease{{DelayMillis: 1500}, {DelayMillis: 1400}, {}}}, false},
-		"one other has failed":     {View{Leases: []Lease{{Timestamp: 5e6}, {}}, Timestamp: 5e6}, true},
+		"the leases expired":         {View{Leases: []Lease{{}, {}}, Timestamp: 5e6}, false},
+		"the others were late too":   {View{Leases: []Lease{{HadOutage: true}, {HadOutage: true}, {}}}, false},
+		"its clients made them late": {View{Leases: []Lease{{DelayMillis: 900}}}, true},
+		"one other has failed":       {View{Leases: []Lease{{Timestamp: 5e6}, {}}, Timestamp: 5e6}, true},
 	} {
 		var b Balancer
 		runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, stopFeed)

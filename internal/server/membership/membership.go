@@ -31,6 +31,8 @@ type Lease struct {
 	DelayMillis     int64 `json:"delayMs"`
 	ConnectionCount int   `json:"connectionCount"`
 	IsUnavailable   bool  `json:"unavailable,omitempty"` // it refuses clients, or soon will
+	// HadOutage means that the server was late for lack of storage within the last leaseDuration.
+	HadOutage bool `json:"outage,omitempty"`
 	// IsImpaired means that it takes only the clients of a late server, since it has lately been late itself.
 	IsImpaired bool `json:"impaired,omitempty"`
 }
@@ -53,6 +55,12 @@ func (v *View) ListAvailable(maxDelay time.Duration) []Lease {
 	return slices.DeleteFunc(slices.Clone(v.Leases), func(lease Lease) bool {
 		return lease.IsUnavailable || v.getAge(lease) > leaseDuration || lease.DelayMillis > maxDelay.Milliseconds()
 	})
+}
+
+// showsOutage reports whether most other servers have lately lacked storage.
+func (v *View) showsOutage() bool {
+	affected := slices.DeleteFunc(slices.Clone(v.Leases), func(lease Lease) bool { return !lease.HadOutage && v.getAge(lease) <= leaseDuration })
+	return 2*len(affected) > len(v.Leases)
 }
 
 // Member maintains the lease and the View of one server.
@@ -78,19 +86,12 @@ func (m *Member) Run(ctx context.Context, describeServer func() Lease) {
 	ticker := time.NewTicker(renewalInterval)
 	defer ticker.Stop()
 	var written Lease
-	var unwrittenDelayMillis int64 // of the renewals that have failed
 	for ctx.Err() == nil {
 		expiredNames := m.readView(ctx)
 		own := describeServer()
 		own.Name, own.Timestamp = m.table.Name, m.table.Store.GetNewestStamp().Timestamp
-		own.DelayMillis = max(own.DelayMillis, unwrittenDelayMillis)
-		switch {
-		case !m.GetView().needsRenewal(written, own):
-			unwrittenDelayMillis = 0
-		case m.table.Write(&own, expiredNames...) == nil:
-			written, unwrittenDelayMillis = own, 0
-		default:
-			unwrittenDelayMillis = own.DelayMillis
+		if m.GetView().needsRenewal(written, own) && m.table.Write(&own, expiredNames...) == nil {
+			written = own
 		}
 		select {
 		case <-ticker.C:
