@@ -36,6 +36,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 )
@@ -113,6 +114,7 @@ type testServer struct {
 	*Gateway
 	t            testing.TB
 	store        *kvtest.Store
+	storage      membership.Storage
 	catalog      *functiontest.Catalog
 	url          string
 	isOverloaded atomic.Bool // refuses mutations
@@ -137,6 +139,17 @@ func (c refusingCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
 func newStore() *kvtest.Store { return kvtest.NewStore(host.NewSystem()) }
 
 func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway)) *testServer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return startServerOn(t, store, listener, func(s *testServer) {
+		s.store = store
+		for _, adjust := range adjustments {
+			adjust(s.Gateway)
+		}
+	})
+}
+
+func startServerOn(t testing.TB, store kv.Store, listener net.Listener, adjust func(*testServer)) *testServer {
 	system, logger, registry := host.NewSystem(), slog.New(slog.DiscardHandler), prometheus.NewRegistry()
 	var catalog functiontest.Catalog
 	catalog.SetProgram(0, program)
@@ -149,9 +162,8 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	require.NoError(t, err)
 	origins, err := auth.NewOriginPolicy([]string{"https://app.example.com"}, true)
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	s := &testServer{t: t, store: store, catalog: &catalog, url: "http://" + listener.Addr().String()}
+	s := &testServer{t: t, catalog: &catalog, url: "http://" + listener.Addr().String()}
+	s.storage = membership.Storage{Store: store, Cache: ranges, Transactor: transactor}
 	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, s}, pool)
 	s.Gateway = New(Config{
 		Host: system, Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
@@ -159,9 +171,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
 	s.timeouts.Tick, s.timeouts.Identity, s.timeouts.Unsent = 10*time.Millisecond, testTimeout, time.Hour
-	for _, adjust := range adjustments {
-		adjust(s.Gateway)
-	}
+	adjust(s)
 	if s.config.TLSConfig != nil {
 		s.url = strings.Replace(s.url, "http", "https", 1)
 	}
