@@ -3,6 +3,7 @@ package client
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,6 +143,51 @@ func TestRecoveryWithSlowCallbacksEnds(t *testing.T) {
 					require.Empty(m.t, m.disconnects)
 				})
 			}
+		}
+	}
+}
+
+func TestRecoveryBesideBusyCallbacksStartsNoOtherStaleState(t *testing.T) {
+	t.Parallel()
+	const subscriptionCount, tick = 500, 10 * time.Millisecond
+	for _, changingCount := range []int{10, subscriptionCount} {
+		for _, callbackTime := range []time.Duration{tick * 6 / 10, tick * 8 / 10} {
+			runWithLease(t, func(m *mockCluster, server *mockServer) {
+				var stallTime, staleCount atomic.Int64
+				var logs []*updateLog
+				for range subscriptionCount {
+					logs = append(logs, m.subscribeMany(1, func(kind UpdateKind) time.Duration {
+						if kind == Stale {
+							staleCount.Add(1)
+						}
+						return callbackTime + time.Duration(stallTime.Swap(0))
+					})...)
+					m.advanceTime(tick)
+				}
+				// One result changes in each tick, so the callbacks are busy for 60 or 80% of the time.
+				countStaleUpdates := func(duration time.Duration) int64 {
+					for index := range int(duration / tick) {
+						changed, requests := logs[index%changingCount].id, server.requests
+						server.requests = nil
+						for _, request := range requests {
+							if request.Type == protocol.TypeAdvance && request.ID != changed {
+								m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: request.ID, Timestamp: uint64(time.Now().UnixMilli())})
+							}
+						}
+						m.sendResult(changed)
+						m.advanceTime(tick - time.Millisecond) // send has taken the rest
+					}
+					return staleCount.Swap(0)
+				}
+				stallTime.Store(int64(2500 * time.Millisecond))
+				require.Positive(m.t, countStaleUpdates(15*time.Second))
+				require.Zero(m.t, countStaleUpdates(40*time.Second), "%d change, with callbacks of %v", changingCount, callbackTime)
+				for _, log := range logs {
+					require.False(m.t, log.IsStale())
+					require.NotEqual(m.t, Stale, log.getLast().Kind)
+				}
+				require.Empty(m.t, m.disconnects)
+			})
 		}
 	}
 }

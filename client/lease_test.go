@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -142,4 +143,22 @@ func TestLabelWithAStaleMarkIsNeverCurrent(t *testing.T) {
 		require.Equal(m.t, []UpdateKind{Changed, Stale}, log.listKinds())
 		require.True(m.t, log.IsStale())
 	})
+}
+
+func TestIrregularUpdatesOnASlowPathAreNeverStale(t *testing.T) {
+	for _, roundTrip := range []time.Duration{350 * time.Millisecond, time.Second} {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			m.roundTrip = roundTrip
+			m.connect(Options{URLs: testURLs})
+			m.advanceTime(10 * time.Second)
+			log, random := m.subscribeMany(1, delayKind(Changed, 0))[0], rand.New(rand.NewPCG(1, 1))
+			for range 500 {
+				m.advanceTime(time.Duration(random.Int64N(int64(defaultHeartbeatInterval))))
+				require.False(m.t, log.IsStale())
+				m.sendResult(log.id)
+			}
+			require.NotContains(m.t, log.listKinds(), Stale)
+			require.Empty(m.t, m.disconnects)
+		})
+	}
 }

@@ -42,11 +42,11 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 		}
 		invalid := f.subscribe(newResumedRequest("missing", ""))
 		for index := range 20 {
-			mutation, previousCount := f.startNewWork(), countResults(resumed)
+			mutation := f.startNewWork()
 			timestamp := f.write("a", strconv.Itoa(index))
 			require.GreaterOrEqual(t, existing.getLabel(), timestamp)
 			sleepFor(readDelay)
-			require.InDelta(t, windowSize, countResults(resumed)-previousCount, windowSize/4, "the window bounds the reads in progress")
+			require.InDelta(t, (index+1)*windowSize, countResults(resumed), windowSize/4, "the window bounds the reads in progress")
 			require.True(t, mutation.isAdmitted.Load())
 			if index == 9 {
 				resumed[len(resumed)-1].requireEvents("stale")

@@ -77,6 +77,38 @@ test("a paused client opens no socket, and sends its mutations once it resumes",
   assert.deepEqual([simulation.dialedUrls.length, counts.request], [2, 3]);
 });
 
+test("each part of a large result restarts the silence timeout", async () => {
+  const { simulation, subscription } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = 1;
+  for (const part of ['{"type":"result","id":1,"timestamp":2,"value":"', ...Array<string>(60).fill("x")]) {
+    simulation.deliverMessage(new TextEncoder().encode(part).buffer);
+    await simulation.advanceTime(990);
+  }
+  simulation.deliverMessage('"}\n');
+  assert.deepEqual([subscription.getState().value, simulation.dialedUrls.length], ["x".repeat(60), 1]);
+  await simulation.advanceTime(1010);
+  assert.equal(simulation.dialedUrls.length, 2);
+});
+
+for (const [roundTripMs, length] of [
+  [350, 20],
+  [900, 5000],
+] as const) {
+  test(`irregular updates of ${length} bytes at a round trip of ${roundTripMs} ms are never stale`, async () => {
+    const { simulation, subscription } = await connectInSimulation(listUrls(1));
+    simulation.linkDelayMs = roundTripMs;
+    simulation.disconnectAll();
+    await simulation.advanceTime(10_000);
+    const dialCount = simulation.dialedUrls.length;
+    for (let timestamp = 1; timestamp <= 200; timestamp++) {
+      simulation.deliverMessage(JSON.stringify({ type: "result", id: 1, timestamp, value: "x".repeat(length) }));
+      await simulation.advanceTime(simulation.drawInteger(800));
+      assert.deepEqual([subscription.getState().timestamp, subscription.getState().isStale], [timestamp, false]);
+    }
+    assert.equal(simulation.dialedUrls.length, dialCount);
+  });
+}
+
 test("the parts of a message are joined", async (t) => {
   const { client, connection } = await connectToMock(t);
   const subscription = client.subscribe("m:q", {});

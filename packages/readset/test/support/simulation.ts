@@ -59,6 +59,8 @@ export class Simulation {
   silentSocketCount = 0;
   /** Replaces the model of a server that has only mutations. */
   openSession: ((sendLine: (line: object) => void) => ModelSession) | undefined;
+  /** Added to the time that each line of the server takes. */
+  linkDelayMs = 0;
   /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
   clockOffsetMs = 1_800_000_000_000;
 
@@ -67,6 +69,7 @@ export class Simulation {
   #events: ScheduledEvent[] = [];
   readonly #requestRecords = new Map<string, object>();
   readonly #disconnects = new Set<() => void>();
+  readonly #sockets: ModelSocket[] = [];
   readonly #lockHolders = new Map<string, Page>();
 
   constructor(
@@ -105,6 +108,11 @@ export class Simulation {
   /** Runs an event of the server. */
   runAfter(delayMs: number, run: () => void): void {
     this.#schedule({ timeMs: this.#timeMs + delayMs, page: undefined, run });
+  }
+
+  /** Passes a message to each open socket at once, also if that is silent. */
+  deliverMessage(data: string | ArrayBuffer): void {
+    for (const socket of this.#sockets) if (socket.readyState === ModelSocket.OPEN) socket.onmessage?.({ data });
   }
 
   disconnectAll(): void {
@@ -229,7 +237,9 @@ export class Simulation {
           socket.readyState === ModelSocket.OPEN &&
           index >= this.silentSocketCount &&
           socket.onmessage?.({ data: JSON.stringify(line) }),
+        this.linkDelayMs,
       );
+    this.#sockets.push(socket);
     const session = this.openSession?.(sendLine);
     const disconnect = () => {
       session?.close();
@@ -289,7 +299,7 @@ class ModelSocket {
   static readonly OPEN = 1;
   static readonly CLOSED = 3;
   readyState = ModelSocket.OPEN;
-  onmessage?: (event: { data: string }) => void;
+  onmessage?: (event: { data: string | ArrayBuffer }) => void;
   onclose?: () => void;
   send?: (text: string) => void;
   close?: () => void;
