@@ -14,9 +14,6 @@ const (
 	minFailbackDelay, maxFailbackDelay = 10 * time.Second, 70 * time.Second
 	// maxRoomDelay is the highest delay of a server that has room. A delay includes the round trip of most of its clients.
 	maxRoomDelay = 500 * time.Millisecond
-	// moveDrainTimeout bounds the wait for the replies of a working server, during which new requests wait too.
-	// Requests that are still unanswered are sent again on the new connection.
-	moveDrainTimeout = 250 * time.Millisecond
 )
 
 // ErrFailback is the cause that Options.OnConnectionChange gets when the Client leaves a working server for
@@ -41,7 +38,7 @@ func (c *connection) scheduleFailback() {
 	}
 	c.failbackTimer = time.AfterFunc(minFailbackDelay+rand.N(maxFailbackDelay-minFailbackDelay), func() {
 		if first := c.client.servers.getFirst(); first.name != c.server.name {
-			c.tryMove([]server{first}, hasRoom, ErrFailback, moveDrainTimeout)
+			c.tryMove([]server{first}, hasRoom, ErrFailback, hedgeDelay)
 		}
 		c.client.mutex.Lock()
 		c.failbackTimer = nil
@@ -57,7 +54,7 @@ func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 	if c.isMoving.Swap(true) {
 		return
 	}
-	isBetter, drainTimeout := hasRoom, moveDrainTimeout
+	isBetter, drainTimeout := hasRoom, hedgeDelay
 	if maxDelayMillis > 0 {
 		isBetter, drainTimeout = func(dialed *dialedSocket) bool { return dialed.hello.DelayMillis <= c.maxTargetDelayMillis.Load() }, 0
 	}
@@ -86,7 +83,8 @@ func (c *connection) tryMove(candidates []server, isBetter func(*dialedSocket) b
 	}
 }
 
-// adoptSuccessor makes successor the next connection unless ctx has ended, and ends this one within drainTimeout.
+// adoptSuccessor makes successor the next connection unless ctx has ended, and ends this one within drainTimeout. New requests
+// wait for that time too, and those that are still unanswered are sent again.
 func (c *connection) adoptSuccessor(ctx context.Context, successor *dialedSocket, cause error, drainTimeout time.Duration) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()

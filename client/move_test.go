@@ -81,7 +81,7 @@ func TestClientMovesOnlyToABetterServer(t *testing.T) {
 }
 
 func TestMoveResendsAnUnansweredMutationWithItsRequestID(t *testing.T) {
-	for maxDelayMillis, drainTimeout := range map[int64]time.Duration{0: moveDrainTimeout, 700: 0} {
+	for maxDelayMillis, drainTimeout := range map[int64]time.Duration{0: hedgeDelay, 700: 0} {
 		runWithMocks(t, testURLs, func(m *mockCluster) {
 			m.connect(Options{URLs: testURLs})
 			go func() { _, _ = m.client.Mutate(context.Background(), "loads:claim", nil) }()

@@ -9,10 +9,6 @@ import (
 	"github.com/readset/readset/internal/protocol"
 )
 
-// keepaliveInterval is the time between pings during a long download. The server's own pings wait behind that, and it
-// drops a client from which it reads nothing for 40 s.
-const keepaliveInterval = 10 * time.Second
-
 // repairRoundTripCount is how long TCP may need to repair lost packets, which are no reason to leave a server.
 const repairRoundTripCount = 5
 
@@ -28,7 +24,8 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 		count, err = c.socket.Read(buffer)
 		return count == 0 && errors.Is(err, os.ErrDeadlineExceeded)
 	}
-	if time.Since(c.lastPingTime) >= keepaliveInterval && c.hasLapsed() {
+	// The server's own pings wait behind a long download, and it drops a client from which it reads nothing for 20 times maxStaleness.
+	if time.Since(c.lastPingTime) >= 5*maxStaleness && c.hasLapsed() {
 		c.sendPing()
 	}
 	// After a stall of this process, the timeout may precede the notice of waiting bytes, which the second read finds.

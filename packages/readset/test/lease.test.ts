@@ -119,7 +119,7 @@ test("the client pings during a download that outlasts its lease", async (t) => 
   const { connection, clock } = await connectWithMockClocks(t);
   await waitUntil(() => connection.pingCount > 0);
   await connection.send();
-  clock.monotonicMs += 10 * MINUTE_MS;
+  clock.monotonicMs += 50 * MINUTE_MS;
   connection.socket.send(Buffer.from("{"));
   await waitUntil(() => connection.lastPingId === undefined);
 });

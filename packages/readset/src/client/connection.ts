@@ -23,8 +23,6 @@ const MIN_FAILBACK_DELAY_MS = 10_000;
 const MAX_FAILBACK_DELAY_MS = 70_000;
 /** The highest delay of a server that has room. A delay includes the round trip of most of its clients. */
 const MAX_ROOM_DELAY_MS = 500;
-/** A server drops a client that sends nothing for 40 s, and its own pings wait behind a long download. */
-const KEEPALIVE_INTERVAL_MS = 10_000;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
@@ -247,7 +245,8 @@ export class Connection {
     const handlePart = (): void => {
       if (this.#attempt !== attempt) return;
       const nowMs = this.clock.readMs();
-      if (nowMs - attempt.lastKeepaliveMs >= KEEPALIVE_INTERVAL_MS && this.isLapsed) {
+      // The server's pings wait behind a long download, and it drops a client that is silent for 20 times maxStalenessMs.
+      if (nowMs - attempt.lastKeepaliveMs >= 5 * this.#dialer.maxStalenessMs && this.isLapsed) {
         attempt.lastKeepaliveMs = nowMs;
         this.send({ type: "ping" });
       }

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+func readVectors[Vector any](t *testing.T, name string) (vectors []Vector) {
+	text, err := os.ReadFile("../docs/vectors/" + name + ".json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &vectors))
+	require.NotEmpty(t, vectors)
+	return vectors
+}
+
+func TestDeltasAndHashesMatchTheVectors(t *testing.T) {
+	for _, vector := range readVectors[struct {
+		Name, Previous, Value, Hash string
+		Splices                     json.RawMessage
+	}](t, "deltas") {
+		var delta protocol.Response
+		require.NoError(t, json.Unmarshal([]byte(`{"splices":`+string(vector.Splices)+`}`), &delta))
+		value, err := protocol.ApplyDelta(nil, []byte(vector.Previous), delta.Splices)
+		if vector.Hash == "" {
+			require.Error(t, err, vector.Name)
+		} else {
+			require.Equal(t, []string{vector.Value, vector.Hash}, []string{string(value), protocol.HashValue(value)}, vector.Name)
+		}
+	}
+}
+
+func TestServerOrderMatchesTheVectors(t *testing.T) {
+	for _, vector := range readVectors[struct {
+		AffinityKey string
+		URLs, Order []string
+	}](t, "servers") {
+		require.Equal(t, vector.Order, listNames(t, Options{URLs: vector.URLs, AffinityKey: vector.AffinityKey}))
+	}
+}
+
+func TestDialStepsMatchTheVectors(t *testing.T) {
+	for _, vector := range readVectors[struct {
+		CandidateCount, RoundTripMs int
+		IsUrgent                    bool
+		Steps                       [][2]int
+	}](t, "dials") {
+		race := dialRace{isUrgent: vector.IsUrgent, mayBeBalanced: vector.CandidateCount == 1}
+		for index, expected := range vector.Steps {
+			dialCount, delay := race.getStep(index, vector.CandidateCount, time.Duration(vector.RoundTripMs)*time.Millisecond)
+			require.Equal(t, expected, [2]int{dialCount, int(delay.Milliseconds())}, "%+v", vector)
+		}
+	}
+}
