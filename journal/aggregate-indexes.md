@@ -31,5 +31,7 @@ queries and every result of a subscription had equaled a full scan.
 ## Cost
 
 - One key for each changed group in a commit, which may add a region to the commit, and later its deletion.
-- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that. It is up to 1.5 million keys at 5,000 commits a second, and was not measured.
+- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that.
+  That took 0.42 s after 500,000 deltas and 0.89 s after a million; 5,000 commits a second leave 1.5 million. Deltas keyed by a period of time would let a scan start after the folded periods, if a commit could not outlast its period. That is not built.
+- The cache keeps recent history too. Directly after a burst of 33,000 deltas a second, a read of the root took 22 to 40 ms; 12 s later it took 0.5 ms.
 - A fold runs the subscribers of its prefixes again.
