@@ -24,9 +24,8 @@ func TestDeltasAndHashesMatchTheVectors(t *testing.T) {
 		Name, Previous, Value, Hash string
 		Splices                     json.RawMessage
 	}](t, "deltas") {
-		var delta protocol.Response
-		require.NoError(t, json.Unmarshal([]byte(`{"splices":`+string(vector.Splices)+`}`), &delta))
-		value, err := protocol.ApplyDelta(nil, []byte(vector.Previous), delta.Splices)
+		splices, _ := json.Marshal(vector.Splices) // without white space, as a server sends them
+		value, err := protocol.ApplyDelta(nil, []byte(vector.Previous), splices)
 		if vector.Hash == "" {
 			require.Error(t, err, vector.Name)
 		} else {
