@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,12 +75,20 @@ func encodeRecord(record any) []byte {
 }
 
 func appendChecksum(line []byte) []byte {
-	return fmt.Appendf(slices.Clip(line), "\n%08x\n", crc32.Checksum(line, castagnoliTable))
+	var checksum [4]byte
+	binary.BigEndian.PutUint32(checksum[:], crc32.Checksum(line, castagnoliTable))
+	return append(hex.AppendEncode(append(slices.Clip(line), '\n'), checksum[:]), '\n')
 }
 
+// encodeTail returns encodeRecord(tail), padded to one sector. It follows every append, so it uses no reflection. The name of a
+// segment needs no escapes.
 func encodeTail(tail storedTail) []byte {
 	sector := bytes.Repeat([]byte{' '}, sectorBytes)
-	copy(sector, encodeRecord(tail))
+	line := append(append(sector[:0], `{"name":"`...), tail.Name...)
+	line = strconv.AppendInt(append(line, `","bytes":`...), tail.ByteCount, 10)
+	line = strconv.AppendUint(append(line, `,"crc32c":`...), uint64(tail.Checksum), 10)
+	line = strconv.AppendInt(append(line, `,"fillEnd":`...), tail.FillEnd, 10)
+	copy(sector, appendChecksum(append(line, '}')))
 	return sector
 }
 
