@@ -19,23 +19,39 @@ The run's claim p50 was 27.8 ms. A round trip through the emulator and both proc
 
 The winner never retried. So 6 round trips are on the path, and neither the losers' retries nor the board's new last load is usually among them, as I had assumed.
 
-## What can go
+## What went
 
-None of this is built.
+`dispatch --scale 0.01 --round-trip 2ms --sockets 200` on 4 cores of a busy machine, each change added to the last. Runs in which other programs slowed the disk's syncs to over 4 ms are left out.
 
-| Change | Saves | How |
+| Change | Saves | Claim p50, ms |
 |---|---|---|
-| Assume that an uncached range is empty | 1 | As an insert does for its key: the leader checks the range under its shared lock. A wrong assumption costs 2, so a server must count by function how often it is right. A new field of `Prepare` |
-| One participant | 1 | The entry is the commit, and the leader answers for the values at once. Large regions give this to small clusters |
-| Participants exchange their votes | 0.5, otherwise | The rule of recovery, unasked |
-| The oracle in the data's own Raft group | 1 | The entry's commit confirms the oracle's term. Small clusters only, and a change of format |
+| Before, with [one sync](one-sync.md) | | 26.6, 27.3, 28.4 |
+| The [pacer](transport.md#the-base-round-trip) follows a longer route | Up to 2 ms a hop | 19.8, 20.1, 21.9, 22.7 |
+| Prepare notices | 0.5 round trips, or 1 on one node | 20.2; the wait for a resolve fell from 4.1-4.4 to 2.7 |
+| Reads of gaps | 1 round trip | 15.8 |
 
-The first two leave 4 round trips; with the last, 3.
+On an idle machine, in three alternating runs, all four together took claim p50 / p99 from 26.2-27.4 / 35-41 ms to 17.0-18.1 / 22-30 ms.
+
+**Prepare notices.** Each participant sends the others the answer that it would give to a recovery, once its prepare is durable. The rule for committing is that of recovery, so the model needed no new step,
+only two defects that it catches. The coordinator's resolve now waits for its next message to that node, so a commit of two regions needs no more frames. Above four participants there are no notices,
+since their number is quadratic. A lost notice costs up to 25 ms. Stores that share no region send notices without monitoring their link, or all pairs would ping each other.
+
+**Reads of gaps.** The plan was to assume that an uncached range is empty, and have the leader check that. But a discarded run is promised a consistent snapshot, and it would see a truck without its bookings.
+An insert can assume, because its own write hides the key. Instead, after a mutation's scan of an index has missed the cache and found nothing, the next miss there reads on to the next cached segment,
+for up to 256 rows and at most four times a second. A district's 100 bookings are then cached after a few claims. It changes no protocol. It does not help an index with many more rows than the scans in a minute
+can load, and the server fetches the values of later writes to those gaps.
+
+## What is left
+
+| Change | Saves | Why not |
+|---|---|---|
+| The oracle in the data's own Raft group | 1 round trip | Small clusters only, and a change of format |
+| Followers report the oracle's term with their acknowledgements | 1 round trip | Unsafe: an entry with the timestamp of a deposed oracle stays in the leader's log, and a successor would commit it |
 
 ## The losers
 
 A loser gets its answer a median of 23 ms after the winner. It waits for the value (1), after a conflict also for a reservation (1 to 2), and then commits
 a transaction without writes (3), whose shared locks and reservations conflict with the other losers': one traced loser needed two such attempts.
 
-An attempt that writes nothing needs no validation if its snapshot was issued after its request arrived, as a refusal already shows. It would commit only its record,
+Not built: an attempt that writes nothing needs no validation if its snapshot was issued after its request arrived, as a refusal already shows. It would commit only its record,
 with one participant and no lock on the load. That removes the conflicts among losers, and needs the freshness of a snapshot to be known for each member of a group.
