@@ -62,9 +62,13 @@ Letting them all join cut the slow writers to 34-48 commits a second.
 
 Fast writers are unaffected. At 10,500 commits a second on one row, on 16 quiet cores, the answer p99 of three alternating runs was 37, 26 and 22 ms before this and the state machine, and 26, 21 and 21 ms after.
 
+The last row was optimistic: 48 later runs gave 52 to 61, and the test's bound is 53. A prediction ended with the request that made it, and 30 to 50 first runs in 10 s fell into the gaps.
+Sending quick predictions to the turns of a key without an owner changed nothing by itself (51 to 61). A prediction now also lasts while any request follows it, takes the time of their runs, and ends when
+one of them writes none of its keys. With both, 60 runs gave 61 to 64.
+
 **Costs.** One map lookup for each mutation. A wrong prediction, as for a function that draws its keys at random, makes a call wait behind one that it does not conflict with.
 A turn holds up the later writers of any of its keys, for at most 500 ms and two runs.
 
-Calls with distinct arguments count as equal if the contended row is the [home](request-records.md#homes) of their requests.
+Calls with distinct arguments count as equal if the contended row is the [home](request-records.md#homes) of their requests, or after a [streak of collisions](bugs/hot-key-collapses.md#servers-that-share-a-core).
 
 **Not built.** Learning which arguments select the row, from the calls that collided. With an indirect key, it would capture bystanders.

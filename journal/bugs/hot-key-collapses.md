@@ -25,7 +25,7 @@ Storage refuses a reservation after 500 ms, and each then ran unprotected and co
 
 **Test.** `TestRetryReadsWhatCommittedWhileItWaitedForAWorker`.
 
-## Open: servers that share a core
+## Servers that share a core
 
 With the three servers, storage and the clients on one core, 1,200 writers of one row commit 0 to 6 a second, before and after that fix, where 30 commit 14 to 63. Four cores that other programs saturate give the same.
 On 200 rows they commit 11 to 37, where 30 commit 42 to 46.
@@ -36,4 +36,10 @@ also joins no queue, and a group takes no further member.
 
 Permits that do not expire would let a hot key or a lost region keep out all other mutations, so a server has to learn a mutation's keys before its first run.
 [Predictions](../contended-mutations.md#turns-and-predictions) do that for equal calls, which now keep 59 to 61 of 62 commits a second in a model of the shared core in virtual time.
-Calls with distinct arguments and no home still collapse: `TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput`. With processors of their own, the same servers kept 60 of 61.
+With processors of their own, the same servers kept 60 of 61.
+
+Calls with distinct arguments and no home count as equal after a streak: 8 runs of their function have waited, every run since the first of them wrote a common key, and one took over 25 ms and twice the function's quickest time.
+Without the last condition, a call for another row would wait behind a long queue although processors are free. `TestSlowWritersWithDistinctArgumentsKeepTheirGoodput` and
+`TestQueueOfOneRowDelaysNoOtherRowOfItsFunctionWhileProcessorsAreFree` check both sides.
+
+**Cost.** During such a streak, a call of the same function for another row waits in the hot row's queue. Its run ends the streak. Writers of many overlapping rows have no common key, and gain nothing.

@@ -8,7 +8,7 @@
 |---|---|---|
 | In the queue of a key | Each transfer of the key fails the waiters with under 500 ms left | `TestWaiterOfAKeyIsAnsweredWithinTheTimeout` |
 | Of a retry for a worker, behind its caller's other jobs | It ends at the deadline | `TestRetryWaitsForAWorkerOnlyUntilTheTimeout` |
-| For a retry that is running | The client gets `outcome_unknown` 1 s after the deadline, which leaves time for a final error | `TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit` |
+| For a retry that is running | As for a first run, below | `TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit` |
 
 The same loads then had one answer each above 10.3 s, at 10.35 s, as measured by a client on the same saturated cores.
 
@@ -16,5 +16,13 @@ A read-and-patch of 100,000 rows, which [once took 98 s](../rows-and-go-api.md),
 
 **Cost.** A waiter of a key has 9.5 s.
 
-**Open.** A first run is not interrupted, and its time limit does not count waits for a CPU. An earlier answer would be retryable, so a function that times out that late would never get its final error.
-`TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation` is expected to fail.
+## A run in progress
+
+A run is not interrupted, and its time limit does not count waits for a CPU. It was awaited however long it took, since an earlier answer is retryable, and a function that times out that late would never get its final error.
+
+**Fix.** The caller gets `unavailable` at the deadline, and the run commits no write. If it ends with a final error, that error is recorded as before. A run that is still in progress 1 s before its deadline
+looks for the record of its request, so the next retry gets the final error.
+
+**Cost.** One timer for each run. A retry that arrives while its earlier run still uses the caller's share of the processors may get `overloaded`. Three tests had relied on the late answer, and now wait for that run's end.
+
+**Tests.** `TestFirstRunThatOutlastsTheTimeoutIsAnsweredAndDoesNotCommit`, `TestRetryGetsTheFinalErrorOfARunThatOutlastedItsTimeout`.

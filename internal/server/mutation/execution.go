@@ -26,7 +26,7 @@ type execution struct {
 	done       func(Reply, error)
 	isAnswered atomic.Bool
 	groupTimer host.Timer  // nil unless the member is in a group
-	prediction *prediction // that it has published, or nil
+	prediction *prediction // that it has published or followed, or nil
 }
 
 // RunJob implements batch.Job.
@@ -58,12 +58,19 @@ func (e *execution) RunJob(w *batch.Worker) {
 	e.permit = w.AcquirePermit()
 	if needsFreshStamp {
 		t.restartMember(&e.member)
-	} else if predicted := e.findPrediction(); predicted == nil || !x.waitAsPredicted(predicted) {
-		x.runAttempt(w)
+		return
 	}
+	if predicted := e.findPrediction(); predicted != nil {
+		e.holdPrediction(predicted)
+		if x.waitAsPredicted(predicted) {
+			return
+		}
+		e.releasePrediction()
+	}
+	x.runAttempt(w)
 }
 
-// lateRunMargin is how long after the deadline a repeated run may still end with its final error, or commit its group.
+// lateRunMargin is how long after the deadline a run may still commit its group.
 const lateRunMargin = time.Second
 
 // scheduleRun charges a retry to the request's caller. An attempt that other requests depend on is a caller by itself instead,
@@ -115,9 +122,6 @@ func (e *execution) runRetry(w *batch.Worker, x *transaction, needsAdmission boo
 	if recent := t.cache.GetRecentStamp(); recent.Timestamp > x.stamp.Timestamp {
 		x.stamp = recent
 	}
-	if e.hasRun { // a first run is awaited however long it takes, or else no retry would get its final error either
-		defer t.host.AfterFunc(remaining+lateRunMargin, e.answerOutcomeUnknown).Stop()
-	}
 	x.runAttempt(w)
 	t.store.Flush() // before the worker's next job, since a reservation or a queue may wait for this commit
 }
@@ -151,16 +155,20 @@ func (e *execution) setGrouped(isGrouped bool) {
 func (e *execution) handleCommit(timestamp kv.Timestamp) { e.finish(e.record.toReply(timestamp)) }
 
 func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
+	e.finish(e.decodeDuplicate(committed, e.record.fingerprint))
+}
+
+// decodeDuplicate returns the answer to a call with fingerprint whose request has committed before.
+func (e *execution) decodeDuplicate(committed kv.CommittedRequest, fingerprint [16]byte) (Reply, error) {
 	e.executor.transactor.metrics.duplicates.Inc()
 	stored, err := decodeRecord(committed.Reply)
 	switch {
 	case err != nil:
-		e.handleFailure(err)
-	case stored.fingerprint != e.record.fingerprint:
-		e.handleFailure(function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID))
-	default:
-		e.finish(stored.toReply(committed.Timestamp))
+		return Reply{}, err
+	case stored.fingerprint != fingerprint:
+		return Reply{}, function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
 	}
+	return stored.toReply(committed.Timestamp)
 }
 
 func (e *execution) handleFailure(err error) { e.finish(Reply{}, err) }
@@ -168,7 +176,7 @@ func (e *execution) handleFailure(err error) { e.finish(Reply{}, err) }
 func (e *execution) finish(reply Reply, err error) {
 	e.permit.Release(err == nil)
 	e.setGrouped(false)
-	e.withdrawPrediction()
+	e.releasePrediction()
 	e.sendAnswer(reply, err)
 }
 

@@ -73,6 +73,7 @@ type functionClass struct {
 	flow batch.Flow
 	// freshUntil is the time until which requests start at a fresh stamp; see preferFreshStarts.
 	freshUntil atomic.Int64
+	collisions collisionStreak
 }
 
 func (e *Executor) getClass(name string) *functionClass {
@@ -184,11 +185,9 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 	return nil
 }
 
-func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
+// runResolved is operation.runBody after resolveFunction.
+func (i *invocation) runResolved(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
-	if err := i.resolveFunction(at); err != nil {
-		return nil, nil, err
-	}
 	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine}
 	i.hasRun = true
 	outcome, err := i.runCallee(&call, at)

@@ -15,7 +15,6 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // grantReservations makes the store treat all reservations as those of one row, by the rules of a region's leader: they are granted
@@ -121,8 +120,34 @@ func TestSlowWritersOfOneRowKeepTheirGoodput(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueSlowWritersWithDistinctArgumentsLoseGoodput(t *testing.T) {
-	knownissue.ExpectFailure(t, checkGoodput(t, setDistinctArguments))
+func TestSlowWritersWithDistinctArgumentsKeepTheirGoodput(t *testing.T) {
+	require.NoError(t, checkGoodput(t, setDistinctArguments))
+}
+
+func TestQueueOfOneRowDelaysNoOtherRowOfItsFunctionWhileProcessorsAreFree(t *testing.T) {
+	const runTime = 2 * maxGroupRunTime
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			if string(call.Arguments) != `"other"` {
+				call.Arguments = []byte(`"hot"`)
+			}
+			time.Sleep(runTime)
+		}))
+		f.pool.Close()
+		f.pool = batch.NewPool(f.transactor.host, 16, f.store.Flush)
+		defer f.pool.Close()
+		for range 5 * minCollisionCount {
+			request := newRequest("slow", "")
+			setDistinctArguments(&request)
+			request.Flow = &batch.Flow{}
+			f.Start(request, testTimeout, func(Reply, error) {})
+			time.Sleep(runTime / 2)
+		}
+		startTime := time.Now()
+		f.requireValue(t, newRequest("slow", "other"), "1")
+		require.Less(t, time.Since(startTime), 3*runTime)
+		time.Sleep(time.Minute) // lets every task end
+	})
 }
 
 // All callers make the same call, which writes the caller's own row.

@@ -3,7 +3,6 @@ package mutation
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,7 +20,6 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // maxBystanderLatency is what another caller's load may make a mutation take.
@@ -311,8 +309,11 @@ func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
 }
 
 func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
-	// After a first run above maxGroupRunTime the retry is no group, and may still end with a final error.
-	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout + groupAnswerDelay, 2 * maxGroupRunTime: testTimeout + lateRunMargin} {
+	// After a first run above maxGroupRunTime the retry is no group, and so is known not to commit.
+	for firstRunTime, expected := range map[time.Duration]struct {
+		duration time.Duration
+		code     errorcode.Code
+	}{0: {testTimeout + groupAnswerDelay, errorcode.OutcomeUnknown}, 2 * maxGroupRunTime: {testTimeout, errorcode.Unavailable}} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			var runCount atomic.Int64
 			f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
@@ -323,22 +324,32 @@ func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
 					time.Sleep(3 * testTimeout)
 				}
 			}))
-			require.Equal(t, expected, f.measureFailure(t, newRequest("slow", "a"), errorcode.OutcomeUnknown))
+			require.Equal(t, expected.duration, f.measureFailure(t, newRequest("slow", "a"), expected.code))
 			time.Sleep(3 * testTimeout)
 			f.requireValue(t, newRequest("increment", "a"), "2")
 		})
 	}
 }
 
-// An earlier answer would be retryable, so a function that times out this late would never get its final error.
-func TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation(t *testing.T) {
+func TestFirstRunThatOutlastsTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) { time.Sleep(2 * testTimeout) }))
-		var violation error
-		if duration := f.measureFailure(t, newRequest("slow", "a"), errorcode.Unavailable); duration > testTimeout {
-			violation = fmt.Errorf("the attempt took %v, and its timeout is %v", duration, testTimeout)
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.Equal(t, testTimeout, f.measureFailure(t, newRequest("slow", "a"), errorcode.Unavailable))
+		time.Sleep(2 * testTimeout)
+		f.requireValue(t, newRequest("increment", "a"), "1")
+	})
+}
+
+func TestRetryGetsTheFinalErrorOfARunThatOutlastedItsTimeout(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(0, functiontest.Program{"endless": {IsMutation: true, Body: func(*function.Call) (function.Outcome, error) {
+			time.Sleep(testTimeout + testTimeout/2)
+			return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "the function ran for too long")
+		}}})
+		request := newRequest("endless", "a")
+		require.Equal(t, testTimeout, f.measureFailure(t, request, errorcode.Unavailable))
+		require.LessOrEqual(t, f.measureFailure(t, request, errorcode.FunctionTimeout), testTimeout)
+		time.Sleep(2 * testTimeout)
 	})
 }
 

@@ -67,6 +67,7 @@ func TestReservationCoversReadsThatChangeWithEachAttempt(t *testing.T) {
 				runTime = testTimeout * 2 / 5
 				request := newRequest("slow", "b")
 				_, _ = f.Execute(request, testTimeout) // it has time for only two runs
+				time.Sleep(runTime / 2)                // until the third has ended
 				f.requireValue(t, request, "1")
 			})
 		})

@@ -53,7 +53,7 @@ func TestRefusalDoesNotComeFromReplacedData(t *testing.T) {
 func TestTimeoutIsReportedAlthoughItsReadsKeepChanging(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.addFailingMutation(func() {
-			time.Sleep(testTimeout / 2)
+			time.Sleep(testTimeout/2 - time.Millisecond)
 			f.writeValue("a", "cycle")
 		})
 		f.writeValue("a", "cycle")
@@ -75,6 +75,7 @@ func TestRetryGetsATimeoutThatCouldNotBeConfirmed(t *testing.T) {
 		}}})
 		request := newRequest("scan", "")
 		_, _ = f.Execute(request, testTimeout)
+		time.Sleep(testTimeout / 5) // until its second run has ended
 		f.requireFailure(t, request, errorcode.FunctionTimeout)
 	})
 }
