@@ -92,9 +92,10 @@ func checkSplitWaitsForALiveFollower(t *testing.T, checkpointInterval time.Durat
 		regionID, keys := c.findRegion("a").Region.Id, listBusyKeys(50)
 		c.moveRegion(regionID, 0, 1, 2)
 		c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
-			return packet.To == getAddress(2) && slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+			hasEntries := slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
 				return message.RegionId == regionID && len(message.Entries) > 0
 			})
+			return packet.To == getAddress(2) && (hasEntries || len(message.GetPeerBatch().GetFragments()) > 0) // a large append comes in fragments
 		})
 		writeRows := func(keys []string) {
 			for _, key := range keys {
