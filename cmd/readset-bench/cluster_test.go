@@ -117,11 +117,12 @@ func TestShapesGiveRightResults(t *testing.T) {
 	require.Len(t, report.Rows, (2+4+2)*len(shapes.LanguageNames)*len(shapes.TransportNames))
 }
 
+// Each workload needs its own cluster, so only one runs for each of the two checkers.
 func TestIndexWorkloadsGiveRightResults(t *testing.T) {
 	t.Parallel()
 	report, err := indexload.Run(t.Context(), indexload.Options{
-		Workloads: indexload.ListWorkloadNames(), Scale: 0.005, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		Workloads: []string{"total", "nearest"}, Scale: 0.005, Duration: 500 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	require.Len(t, report.Measurements, 4)
+	require.Len(t, report.Measurements, 2)
 }

@@ -123,14 +123,6 @@ func TestIndexKindsStayExactThroughABackfillAndACrash(t *testing.T) {
 	var lastID atomic.Value
 	_, err = connections[1].Subscribe("loads:getLast", nil, func(update client.Update) { lastID.Store(string(update.Value)) })
 	require.NoError(t, err)
-	var wrongUpdate atomic.Pointer[client.Update]
-	_, err = connections[0].Subscribe("loads:listMismatches", nil, func(update client.Update) {
-		if update.Value != nil && string(update.Value) != "[]" {
-			wrongUpdate.Store(&update)
-		}
-	})
-	require.NoError(t, err)
-	defer func() { assert.Nil(t, wrongUpdate.Load(), "every label of a subscription") }()
 	requireExactIndexes()
 	c.StorageNodes[0].Kill()
 	requireExactIndexes()

@@ -180,10 +180,10 @@ func (t *trial) loadRows(ctx context.Context) error {
 	return err
 }
 
-// waitForCompactions returns once storage is nearly idle, or after settleTimeout.
+// waitForCompactions returns once storage is nearly idle, or after three times Duration.
 func (t *trial) waitForCompactions(ctx context.Context) error {
 	const interval, idleCores = 500 * time.Millisecond, 0.3
-	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(3 * t.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
 		before := t.monitor.ReadUsage(ctx)
 		time.Sleep(interval)
 		if t.monitor.ReadUsage(ctx).Storage.CPUSeconds-before.Storage.CPUSeconds < idleCores*interval.Seconds() {
