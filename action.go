@@ -14,21 +14,28 @@ import (
 
 // Action declares a function that can call other services. It has no tables, and calls queries and mutations instead. A
 // client's call runs at most once, and a job's at least once. handler must return soon after its context ends.
-func Action[Arguments, Result any](app *App, name string, handler func(*ActionContext, Arguments) (Result, error), options ...ActionOption) {
+func Action[Arguments, Result any](app *App, name string, handler func(*ActionContext, Arguments) (Result, error), options ...FunctionOption) {
 	declareAction(app, name, false, handler, options)
 }
 
 // InternalAction declares an action that only the admin, the scheduler and other actions can call.
-func InternalAction[Arguments, Result any](app *App, name string, handler func(*ActionContext, Arguments) (Result, error), options ...ActionOption) {
+func InternalAction[Arguments, Result any](app *App, name string, handler func(*ActionContext, Arguments) (Result, error), options ...FunctionOption) {
 	declareAction(app, name, true, handler, options)
 }
 
-// ActionOption is an option of Action and InternalAction.
-type ActionOption struct{ apply func(*function.ActionPolicy) }
+func newPolicyOption(change func(*function.ActionPolicy)) FunctionOption {
+	return FunctionOption{func(declared *functionDeclaration) error {
+		if !declared.kind.Has(function.Effects) {
+			return errors.New("only an action can have a Timeout or a Retry")
+		}
+		change(&declared.policy)
+		return declared.policy.Verify()
+	}}
+}
 
 // Timeout sets the longest time of one run of an action. The default is 10 minutes, and the limit 1 hour.
-func Timeout(timeout time.Duration) ActionOption {
-	return ActionOption{func(policy *function.ActionPolicy) { policy.Timeout = timeout }}
+func Timeout(timeout time.Duration) FunctionOption {
+	return newPolicyOption(func(policy *function.ActionPolicy) { policy.Timeout = timeout })
 }
 
 // RetryPolicy is how a scheduled action is repeated after it fails. The delay doubles after each attempt.
@@ -39,18 +46,15 @@ type RetryPolicy struct {
 }
 
 // Retry sets the RetryPolicy of an action.
-func Retry(retry RetryPolicy) ActionOption {
-	return ActionOption{func(policy *function.ActionPolicy) {
+func Retry(retry RetryPolicy) FunctionOption {
+	return newPolicyOption(func(policy *function.ActionPolicy) {
 		policy.MaxAttemptCount, policy.InitialBackoff, policy.MaxBackoff = retry.MaxAttempts, retry.InitialBackoff, retry.MaxBackoff
-	}}
+	})
 }
 
-func declareAction[Arguments, Result any](app *App, name string, isInternal bool, handler func(*ActionContext, Arguments) (Result, error), options []ActionOption) {
+func declareAction[Arguments, Result any](app *App, name string, isInternal bool, handler func(*ActionContext, Arguments) (Result, error), options []FunctionOption) {
 	declared, argumentCodec, resultCodec := declareSignature[Arguments, Result](app, name, function.Action, isInternal)
-	for _, option := range options {
-		option.apply(&declared.policy)
-	}
-	app.recordFailure("function", name, declared.policy.Verify())
+	app.applyOptions(name, options)
 	declared.invokeAction = func(ctx *ActionContext) ([]byte, error) {
 		var arguments Arguments
 		if err := decodeArguments(argumentCodec, ctx.call.Arguments, &arguments); err != nil {
@@ -136,8 +140,8 @@ func (c *ActionContext) GetVariable(name string) (value string, exists bool, err
 // no job runs the action.
 func (c *ActionContext) GetJobID() string { return c.call.Action.JobID }
 
-// GetLogger returns the server's logger, which redacts the values of variables.
-func (c *ActionContext) GetLogger() *slog.Logger { return c.call.Action.Logger }
+// GetLogger implements Caller.
+func (c *ActionContext) GetLogger() *slog.Logger { return c.call.GetLogger() }
 
 // NewHTTPClient returns a client that shares the server's connections, and whose requests end with the action. It limits
 // the size of responses and the number of redirects, and refuses link-local addresses. Its Timeout is 30 seconds, and may be changed.

@@ -2,6 +2,7 @@ package readset
 
 import (
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -38,6 +39,8 @@ type Caller interface {
 	GetClaim(name string, target any) (exists bool, err error)
 	// GetVariable returns the value of a variable, which `readset env set` has stored. A query runs again when it changes.
 	GetVariable(name string) (value string, exists bool, err error)
+	// GetLogger returns the logger behind `readset logs`. It names the run, and redacts the values of variables.
+	GetLogger() *slog.Logger
 
 	runQuery(name string, arguments []byte) (*patch.Subresult, *patch.Recorder, error)
 }
@@ -80,6 +83,9 @@ func decodeClaim(name, claim string, target any) error {
 	}
 	return nil
 }
+
+// GetLogger implements Context.
+func (c *QueryContext) GetLogger() *slog.Logger { return c.getRun().call.GetLogger() }
 
 // GetVariable implements Context.
 func (c *QueryContext) GetVariable(name string) (value string, exists bool, err error) {

@@ -30,14 +30,9 @@ func InternalQuery[Arguments, Result any](app *App, name string, handler func(*Q
 
 // Mutation declares a transaction that clients can call. If handler returns an error, none of its
 // writes take effect. It runs again after a conflict, so it must have no other side effects.
-func Mutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error), options ...MutationOption) {
+func Mutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error), options ...FunctionOption) {
 	declareFunction(app, name, function.Mutation, false, handler)
-	for _, option := range options {
-		if app.functions[name].home != nil {
-			app.recordFailure("function", name, errors.New("it has more than one RequestHome"))
-		}
-		app.functions[name].home = option.home
-	}
+	app.applyOptions(name, options)
 }
 
 // InternalMutation declares a mutation that only the admin and the scheduler can call.
@@ -64,6 +59,7 @@ type functionDeclaration struct {
 	isInternal bool
 	arguments  *schema.Validator
 	home       *schema.RequestHome // or nil
+	rateLimit  *function.RateLimit // or nil
 	// legacyArguments implements function.LegacyArgumentChecker.
 	legacyArguments *schema.Validator
 	// invoke appends the JSON result to dst.

@@ -36,8 +36,11 @@ import (
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/ratelimit"
 	"github.com/readset/readset/internal/server/redact"
+	"github.com/readset/readset/internal/server/runlog"
 	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/server/sweep"
 	"github.com/readset/readset/internal/server/typescript"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 	"github.com/readset/readset/internal/server/variable"
@@ -50,6 +53,9 @@ const (
 	maxIsolation  = 500 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
 )
+
+// fullAllowances selects the records of rate limits that have no effect.
+var fullAllowances = sweep.Rule{GetSpan: func(kv.Stamp) kv.Span { return ratelimit.Span }, IsExpired: ratelimit.IsExpired}
 
 // Config describes a subscription server.
 type Config struct {
@@ -78,7 +84,8 @@ type Config struct {
 	Host             host.Host
 	RunsJobsOnDemand bool
 	// AdminEndpoints are served beside the server's own.
-	AdminEndpoints []admin.Endpoint
+	AdminEndpoints   []admin.Endpoint
+	SlowRunThreshold time.Duration // 0 selects runlog.DefaultSlowThreshold
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown, and for which actions may continue before that.
@@ -98,6 +105,7 @@ type Server struct {
 	folder    *fold.Folder
 	actions   *action.Runner
 	variables *variable.Service
+	sweeper   *sweep.Sweeper
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 	dashboard *dashboard.Dashboard
@@ -108,7 +116,9 @@ type Server struct {
 
 // New returns a Server that is listening. The caller must call Run.
 func New(ctx context.Context, config Config) (*Server, error) {
-	config.Logger = slog.New(redact.NewLogHandler(config.Logger.Handler()))
+	logHistory := runlog.NewHistory()
+	config.Logger = slog.New(redact.NewLogHandler(logHistory.NewHandler(config.Logger.Handler())))
+	monitor := runlog.NewMonitor(config.Logger, config.SlowRunThreshold)
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
@@ -154,13 +164,15 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
-		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, SubqueryTableBytes: subqueryTableBytes,
+		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, Monitor: monitor, SubqueryTableBytes: subqueryTableBytes,
 	})
 	executor := mutation.NewExecutor(transactor, s.catalog, s.pool)
+	executor.Monitor = monitor
+	s.sweeper = &sweep.Sweeper{Store: config.Store, Transactor: transactor, Logger: config.Logger}
 	s.variables = &variable.Service{Store: config.Store, Cache: s.cache, Transactor: transactor}
 	s.actions = action.NewRunner(action.Config{
 		Store: config.Store, Cache: s.cache, Catalog: s.catalog, Scheduler: s.scheduler, Executor: executor, Transactor: transactor,
-		GetTime: system.WallClock, MemoryBytes: config.ActionMemoryBytes, Registerer: config.Registry, Logger: config.Logger,
+		GetTime: system.WallClock, MemoryBytes: config.ActionMemoryBytes, Monitor: monitor, Registerer: config.Registry, Logger: config.Logger,
 	})
 	var getJobTime func() time.Time
 	if config.RunsJobsOnDemand {
@@ -168,7 +180,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	}
 	s.jobs = job.NewRunner(job.Config{
 		Store: config.Store, Transactor: transactor, Catalog: s.catalog, Actions: s.actions, LeaseDuration: config.JobLeaseDuration,
-		Pool: s.pool, GetTime: getJobTime, Registerer: config.Registry, Logger: config.Logger,
+		Pool: s.pool, GetTime: getJobTime, Monitor: monitor, Registerer: config.Registry, Logger: config.Logger,
 	})
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name, storage := hostname+" "+listener.Addr().String(), membership.Storage{Store: config.Store, Cache: s.cache, Transactor: transactor}
@@ -191,13 +203,14 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Logger:            config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{
-		Name: name, Storage: storage, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics,
+		Name: name, Storage: storage, Catalog: s.catalog, Scheduler: s.scheduler, Monitor: monitor, Metrics: metrics,
 	}, s.gateway)
-	config.Registry.MustRegister(metrics)
+	config.Registry.MustRegister(metrics, monitor)
 	// Until they are deployed, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil && config.PrepareApp == nil)
 	s.addRoutes()
 	s.addAdminEndpoints(config.AdminEndpoints)
+	s.addAdminEndpoints(logHistory.ListEndpoints())
 	s.addAdminEndpoints((&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).ListEndpoints())
 	return s, nil
 }
@@ -231,7 +244,7 @@ func (s *Server) Run(lifetime context.Context) error {
 		tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	}
 	tasks.Go(func() error { s.folder.Run(ctx); return nil })
-	tasks.Go(func() error { s.actions.MaintainIdempotentResults(ctx); return nil })
+	tasks.Go(func() error { s.sweeper.Run(ctx, action.ExpiredResults, fullAllowances); return nil })
 	go s.variables.MaintainRedaction(ctx) // a read during an outage must not delay the exit
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })

@@ -34,7 +34,7 @@ const (
 	IndexTypes
 	// PrepareNotices means that the participants of a transaction tell each other of their prepares.
 	PrepareNotices
-	// Actions adds actions, jobs with a lease, and variables.
+	// Actions adds actions, jobs with a lease, variables and rate limits.
 	Actions
 	// Fragments sends large appends between storage nodes in fragments, between which other messages pass.
 	Fragments

@@ -17,6 +17,7 @@ const (
 	FunctionTimeout  Code = "function_timeout"
 	Conflict         Code = "conflict"
 	Overloaded       Code = "overloaded"
+	RateLimited      Code = "rate_limited"
 	Unavailable      Code = "unavailable"
 	OutcomeUnknown   Code = "outcome_unknown"
 	RequestExpired   Code = "request_expired"

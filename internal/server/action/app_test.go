@@ -96,8 +96,20 @@ func newGoApp() *readset.App {
 		ctx.GetLogger().Info("the key is", "key", value)
 		return nil, readset.NewError("bad key "+value, map[string][]string{"keys": {"<" + value + ">"}})
 	})
+	limit := readset.RateLimit(3, 24*time.Hour)
+	readset.Mutation(app, "app:limitedMutation", failIfAsked[*readset.MutationContext], limit)
+	readset.Action(app, "app:limitedAction", failIfAsked[*readset.ActionContext], limit)
 	addRoutes(app)
 	return app
+}
+
+func failIfAsked[Context any](_ Context, args struct {
+	Fails bool `json:"fails"`
+}) (bool, error) {
+	if args.Fails {
+		return false, readset.NewError("failed", nil)
+	}
+	return true, nil
 }
 
 func post(ctx *readset.ActionContext, args urlArguments) (string, error) {

@@ -84,8 +84,12 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 	request := mutation.Request{
 		Function: name, Identity: h.request.Principal.Identity, IsAdmin: true, ID: uuid.MustParse(protocol.NewRequestID()), Flow: h.request.Flow,
 	}
-	if idempotencyKey != "" {
-		request.Run = h.newIdempotentRun(name, idempotencyKey)
+	request.Run = func(callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error) {
+		call.Origin.RequestID = h.request.logID
+		if idempotencyKey == "" {
+			return callee.Run(call)
+		}
+		return runOnce(hashForCaller(&h.request, "mutation "+name, idempotencyKey), callee, call, at)
 	}
 	isInDoubt := false
 	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
@@ -97,6 +101,7 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 				err = function.NewError(errorcode.OutcomeUnknown, "the mutation may have committed")
 			}
 		}
+		h.thrownLog.Write(h.Logger, name, reply.Thrown, "request_id", h.request.logID)
 		return reply.Value, reply.Thrown, err
 	})
 }

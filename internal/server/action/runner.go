@@ -5,6 +5,7 @@
 package action
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -26,6 +28,7 @@ import (
 	"github.com/readset/readset/internal/server/egress"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/runlog"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -44,6 +47,7 @@ type Config struct {
 	Transactor  *mutation.Transactor
 	GetTime     func() time.Time
 	MemoryBytes int // of all running actions; 0 selects DefaultMemoryBytes
+	Monitor     *runlog.Monitor
 	Registerer  prometheus.Registerer
 	Logger      *slog.Logger
 }
@@ -103,6 +107,19 @@ type Request struct {
 	HTTP  *function.HTTPExchange // for an HTTP action
 
 	depth int // the number of actions that have called this one
+	logID logID
+}
+
+// logID is the request id in the log lines of an action, and of the mutations and actions that it calls.
+type logID string
+
+func (id logID) String() string { return string(id) }
+
+func (r *Request) assignLogID() {
+	r.logID = cmp.Or(r.logID, logID(r.JobID), logID(r.ID))
+	if r.logID == "" {
+		r.logID = logID(protocol.NewRequestID())
+	}
 }
 
 // Call runs the action that request names. After an error, which is a *function.Error, this call has not started it.
@@ -125,11 +142,18 @@ func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool)
 		return function.Outcome{}, err
 	}
 	defer reservation.Release()
-	if err := r.recordStart(at, &request); err != nil {
+	if limit := function.GetRateLimit(callee); limit != nil && !allowsInternal {
+		err = r.chargeCaller(limit, &request)
+	}
+	if err == nil {
+		err = r.recordStart(at, &request)
+	}
+	if err != nil {
 		return function.Outcome{}, err
 	}
+	request.assignLogID()
 	outcome := reservation.Run(ctx, callee, at, request)
-	r.thrownLog.Write(r.Logger, request.Function, outcome.Thrown)
+	r.thrownLog.Write(r.Logger, request.Function, outcome.Thrown, "request_id", request.logID)
 	return outcome, nil
 }
 
@@ -162,17 +186,20 @@ func (s *Reservation) Run(ctx context.Context, callee function.Function, at kv.S
 	defer time.AfterFunc(timeout, func() {
 		cancel(function.NewError(errorcode.FunctionTimeout, "%s ran for more than its timeout of %v; it may have had effects", request.Function, timeout))
 	}).Stop()
+	request.assignLogID()
 	if request.Flow == nil {
 		request.Flow = &s.runner.jobFlow
 	}
 	call := &function.Call{
 		Arguments: request.Arguments, Identity: request.Principal.Identity, Snapshot: recentSnapshot{s.runner.Cache, at},
+		Origin: function.Origin{Logger: s.runner.Logger, Function: request.Function, RequestID: request.logID},
 		Action: &function.ActionCall{
 			Context: ctx, Host: &runHost{Runner: s.runner, Reservation: s, ctx: ctx, request: request},
-			Logger: s.runner.Logger.With("function", request.Function), JobID: request.JobID, HTTP: request.HTTP,
+			JobID: request.JobID, HTTP: request.HTTP,
 		},
 	}
 	rand.Read(call.Seed[:])
+	startTime := time.Now()
 	outcome, err := callee.Run(call)
 	if err != nil {
 		outcome = function.Outcome{Thrown: function.ToError(err)}
@@ -180,6 +207,7 @@ func (s *Reservation) Run(ctx context.Context, callee function.Function, at kv.S
 	if thrown := outcome.Thrown; thrown != nil {
 		outcome.Thrown = finalizeError(thrown, context.Cause(ctx))
 	}
+	s.runner.Monitor.GetMeter(request.Function, callee.Kind()).Record(call, &outcome, nil, time.Since(startTime))
 	return outcome
 }
 

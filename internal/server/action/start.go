@@ -14,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/ratelimit"
 )
 
 // recordStart commits a request record for request.ID, and fails if an earlier request has done so. Browsers and proxies
@@ -40,6 +41,18 @@ func (r *Runner) recordStart(at kv.Stamp, request *Request) error {
 		return function.NewError(errorcode.Unavailable, "storage is unavailable; this request did not start the action")
 	}
 	return nil
+}
+
+// chargeCaller commits one call against the caller's limit.
+func (r *Runner) chargeCaller(limit *function.RateLimit, request *Request) error {
+	_, err := r.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		charge, err := ratelimit.Charge(snapshot, request.Function, limit, request.Caller)
+		return []kv.Pair{charge}, err
+	})
+	if _, isRefusal := errors.AsType[*function.Error](err); err != nil && !isRefusal {
+		return function.NewError(errorcode.Unavailable, "the rate limit could not be checked; this request did not start the action")
+	}
+	return err
 }
 
 // hashForCaller scopes a name that a caller may choose to that caller, so that nobody can use up or read another's.

@@ -14,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/sweep"
 )
 
 func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T) {
@@ -22,14 +23,14 @@ func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T)
 	store := kvtest.NewStore(system)
 	rows := cache.New(cache.Config{Host: system, Store: store, Logger: slog.New(slog.DiscardHandler)})
 	defer rows.Close()
-	runner := NewRunner(Config{Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rows})})
+	sweeper := sweep.Sweeper{Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rows})}
 	callee := &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) { return function.Outcome{Value: []byte("1")}, nil }}
 	// hasRun calls the mutation as if ageCount periods ago.
 	hasRun := func(key string, ageCount int) bool {
 		previousCount := callee.RunCount.Load()
-		_, err := runner.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		_, err := sweeper.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 			at.Timestamp = kv.SubtractDuration(at.Timestamp, time.Duration(ageCount)*idempotencyPeriod)
-			outcome, err := (&runHost{}).newIdempotentRun("a:b", key)(callee, &function.Call{Snapshot: snapshot}, at)
+			outcome, err := runOnce(hashForCaller(&Request{}, "", key), callee, &function.Call{Snapshot: snapshot}, at)
 			return outcome.Writes, err
 		})
 		require.NoError(t, err)
@@ -39,7 +40,7 @@ func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T)
 	require.True(t, hasRun("recent", 1))
 	require.False(t, hasRun("old", 3), "a call with an earlier snapshot")
 	require.False(t, hasRun("old", 1))
-	require.NoError(t, runner.deleteExpiredResults(t.Context()))
+	require.NoError(t, sweeper.Apply(t.Context(), ExpiredResults))
 	require.False(t, hasRun("recent", 0))
 	require.True(t, hasRun("old", 2))
 }

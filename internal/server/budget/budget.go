@@ -144,6 +144,9 @@ func (a *Account) SetCaller(key CallerKey) {
 	}
 }
 
+// GetCaller returns the key of the current caller.
+func (a *Account) GetCaller() CallerKey { return a.caller.Load().key }
+
 // GetFlow returns the flow that pays for the account's processor time. The accounts of a shared caller take turns within the
 // turn of that caller, so one client neither keeps the others waiting nor gains by opening connections.
 func (a *Account) GetFlow() *batch.Flow { return a.flow.Load() }

@@ -56,6 +56,7 @@ type signature struct {
 	Arguments  *schema.Validator `json:"arguments"` // nil if only the name is known
 	// RecurringJobs are those that run the function.
 	RecurringJobs []recurringJob `json:"recurringJobs,omitempty"`
+	HasRateLimit  bool           `json:"hasRateLimit,omitzero"`
 
 	isUnknown bool // only the name is known
 }
@@ -95,7 +96,7 @@ func listSignatures(code Code) ([]signature, error) {
 		if err != nil {
 			return nil, err
 		}
-		described := signature{Name: name, IsInternal: found.IsInternal()}
+		described := signature{Name: name, IsInternal: found.IsInternal(), HasRateLimit: function.GetRateLimit(found) != nil}
 		described.setKind(found.Kind())
 		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
 			described.Arguments = typed.GetArgumentValidator()

@@ -156,9 +156,11 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(signatures, func(described signature) bool { return described.getKind().Has(function.Effects) }); index >= 0 {
-		if err := r.checkClusterVersion(clusterversion.Actions, "action "+signatures[index].Name); err != nil {
-			return err
+	for _, described := range signatures {
+		if described.getKind().Has(function.Effects) || described.HasRateLimit {
+			if err := r.checkClusterVersion(clusterversion.Actions, "function "+described.Name+", which is an action or has a rate limit,"); err != nil {
+				return err
+			}
 		}
 	}
 	if r.changes, err = listChanges(&stored.Active, &next, activeSignatures, signatures, active.code); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/membership"
+	"github.com/readset/readset/internal/server/runlog"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	membership.Storage
 	Catalog   *catalog.Catalog
 	Scheduler *scheduler.Scheduler
+	Monitor   *runlog.Monitor
 	// Metrics holds those of the scheduler and the gateway. It is gathered every second.
 	Metrics prometheus.Gatherer
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -63,6 +64,13 @@ func (d *Dashboard) collectQueries() queryReport {
 	for index, source := range report.Functions {
 		report.Functions[index].ObstacleField = keys.describeObstacle(source.Obstacle)
 	}
+	for _, totals := range d.config.Monitor.ListTotals() {
+		if !totals.Kind.Has(function.Pure) { // the scheduler has listed the queries, with their patches
+			report.Functions = append(report.Functions, scheduler.FunctionStatistics{
+				Function: totals.Function, Kind: totals.Kind, RunCount: totals.RunCount, RunSeconds: totals.RunTime.Seconds(),
+			})
+		}
+	}
 	for _, source := range statistics.CostliestQueries {
 		described := query{QueryStatistics: source, ServerCount: 1}
 		described.Arguments = truncateText(source.Arguments, maxArgumentRunes)
@@ -108,7 +116,7 @@ func mergeRows[Row any](rows, added []Row, merge func(sum *Row, added Row) bool)
 }
 
 func mergeFunction(sum *scheduler.FunctionStatistics, added scheduler.FunctionStatistics) bool {
-	if sum.Function != added.Function {
+	if sum.Function != added.Function || sum.Kind != added.Kind {
 		return false
 	}
 	sum.RunCount, sum.RunSeconds = sum.RunCount+added.RunCount, sum.RunSeconds+added.RunSeconds

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"math"
 	"net/http"
 	"time"
@@ -24,7 +23,6 @@ type ActionCall struct {
 	// Context ends at the action's timeout, when its job is canceled, and at shutdown. Run then returns its cause.
 	Context context.Context
 	Host    ActionHost
-	Logger  *slog.Logger  // names the run
 	JobID   string        // equal in all attempts of a job, and empty without a job
 	HTTP    *HTTPExchange // nil unless the function is an HTTPAction
 }

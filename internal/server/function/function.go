@@ -55,6 +55,7 @@ type Call struct {
 	SubqueryCache SubqueryCache // may be nil
 	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
 	Coroutine *coroutine.Runner
+	Origin    Origin
 	Action    *ActionCall // nil unless the function has Effects
 }
 
@@ -71,6 +72,7 @@ type Outcome struct {
 	ClaimsRead []string  // sorted names of the claims that the run read, absent ones included
 	// HasSubqueries means that the result also depends on functions that Function.Version does not cover.
 	HasSubqueries bool
+	ReadCount     int // of rows, without those of subqueries
 }
 
 // Function is one query, mutation or action. It is safe for concurrent use.
@@ -85,7 +87,7 @@ type Function interface {
 	CanonicalizeArguments(arguments []byte) ([]byte, error)
 	// Run executes the function on the calling task. An error is not a result: it is the
 	// Snapshot's error, or an *Error for a timeout or another nondeterministic failure. Beside
-	// an error, only Outcome.ClaimsRead is set.
+	// an error, only Outcome.ClaimsRead and ReadCount are set.
 	Run(call *Call) (Outcome, error)
 }
 

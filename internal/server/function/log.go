@@ -18,13 +18,13 @@ type ThrownLog struct {
 }
 
 // Write logs an error that the function called name threw, unless thrown is nil or has no detail.
-func (l *ThrownLog) Write(logger *slog.Logger, name string, thrown *Error) {
+func (l *ThrownLog) Write(logger *slog.Logger, name string, thrown *Error, attributes ...any) {
 	const entriesPerSecond, burstSize = 2, 20
 	if thrown == nil || thrown.Detail == "" {
 		return
 	}
 	l.initialize.Do(func() { l.limiter = rate.NewLimiter(entriesPerSecond, burstSize) })
 	if l.limiter.Allow() {
-		logger.Info("function threw", "function", name, DetailKey, thrown.Detail)
+		logger.Info("function threw", append([]any{NameKey, name, DetailKey, thrown.Detail}, attributes...)...)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/ratelimit"
 )
 
 var statusByCode = map[errorcode.Code]int{
@@ -22,6 +23,7 @@ var statusByCode = map[errorcode.Code]int{
 	errorcode.FunctionTimeout:  http.StatusUnprocessableEntity,
 	errorcode.Conflict:         http.StatusConflict,
 	errorcode.Overloaded:       http.StatusTooManyRequests,
+	errorcode.RateLimited:      http.StatusTooManyRequests,
 	errorcode.Unavailable:      http.StatusServiceUnavailable,
 	errorcode.OutcomeUnknown:   http.StatusGatewayTimeout,
 	errorcode.RequestExpired:   http.StatusGone,
@@ -35,8 +37,11 @@ func newInvalidRequest(format string, arguments ...any) *function.Error {
 
 func toClientError(failure *function.Error, isAdmin bool) *protocol.Error {
 	visible := &protocol.Error{Code: failure.Code, Message: failure.Message, IsRetryable: failure.Code.IsRetryable(), Data: normalizeValue(failure.Data)}
-	if failure.Code == errorcode.Overloaded {
+	switch failure.Code {
+	case errorcode.Overloaded:
 		visible.RetryAfterMillis = minRetryDelay.Milliseconds()
+	case errorcode.RateLimited:
+		visible.RetryAfterMillis = ratelimit.GetRetryAfterMillis(failure)
 	}
 	if isAdmin {
 		visible.Detail = failure.Detail

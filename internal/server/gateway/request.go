@@ -181,6 +181,7 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		Home:          home,
 		IsIDGenerated: request.IsRequestIDGenerated,
 		Flow:          flow,
+		Caller:        memory.GetCaller(),
 	}, g.timeouts.Request, finish)
 }
 
@@ -206,7 +207,7 @@ func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mu
 		response.Timestamp, response.Error = 0, toClientError(failure, isAdmin)
 	case reply.Thrown != nil:
 		if request.Type == protocol.TypeMutation { // the scheduler logs queries
-			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown)
+			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown, "request_id", request.RequestID)
 		}
 		response.Error = toClientError(reply.Thrown, isAdmin)
 	default:

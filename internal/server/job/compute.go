@@ -49,7 +49,9 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 		call.WallClock = c.GetTime()
 		snapshot.SetBlocker(c)
 		defer snapshot.SetBlocker(nil)
+		startTime := time.Now()
 		outcome, err = callee.Run(call)
+		c.Monitor.GetMeter(name, callee.Kind()).Record(call, &outcome, err, time.Since(startTime))
 	}))
 	select {
 	case <-done:

@@ -167,6 +167,7 @@ func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, 
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
 	a.dropLease() // a deploy has changed the kind
+	call.Origin = function.Origin{Logger: a.Logger, Function: a.job.Function, RequestID: a.job.ID}
 	result, err := compute.runFunction(a.job.Function, callee, &call)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ import (
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/recurrence"
+	"github.com/readset/readset/internal/server/runlog"
 )
 
 const (
@@ -74,6 +75,7 @@ type Config struct {
 	Catalog    Catalog
 	Pool       *batch.Pool
 	Actions    *action.Runner
+	Monitor    *runlog.Monitor // may be nil
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 	// RetryDelays holds the delay after each failed attempt of a mutation but the last. nil selects the default.

@@ -23,6 +23,7 @@ const (
 	ServerLeases      Area = 'l'
 	LastRestore       Area = 'r'
 	ServerReports     Area = 's'
+	RateLimits        Area = 't'
 	CatalogVersions   Area = 'v'
 	WaitingGoVersions Area = 'w'
 )
@@ -40,6 +41,7 @@ var descriptions = map[Area]string{
 	ServerLeases:      "server leases",
 	LastRestore:       "last restore",
 	ServerReports:     "server reports",
+	RateLimits:        "rate limits",
 	CatalogVersions:   "versions",
 	WaitingGoVersions: "waiting Go versions",
 }

@@ -15,7 +15,9 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/runlog"
 )
 
 // Limits of mutations.
@@ -26,7 +28,7 @@ const (
 	MaxClockSkew = 24 * time.Hour
 )
 
-// Request is one call of a mutation. Every retry must repeat all its fields but Flow, IsIDGenerated and Identity, in which
+// Request is one call of a mutation. Every retry must repeat all its fields but Flow, Caller, IsIDGenerated and Identity, in which
 // only the claims "iss" and "sub" must stay the same.
 type Request struct {
 	Function  string
@@ -41,6 +43,8 @@ type Request struct {
 	IsIDGenerated bool
 	// Flow is the caller's, and holds new work. The callers without one share a flow.
 	Flow *batch.Flow
+	// Caller pays for the function's rate limit, unless IsAdmin.
+	Caller budget.CallerKey
 	// Run, if set, replaces callee.Run in each attempt.
 	Run func(callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error)
 }
@@ -54,6 +58,9 @@ type Reply struct {
 
 // Executor runs the mutations of clients. It is safe for concurrent use.
 type Executor struct {
+	// Monitor may be set before the first request.
+	Monitor *runlog.Monitor
+
 	transactor  *Transactor
 	catalog     function.Catalog
 	pool        *batch.Pool
@@ -70,7 +77,8 @@ func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.P
 
 // functionClass is the state of one function.
 type functionClass struct {
-	flow batch.Flow
+	flow  batch.Flow
+	meter *runlog.Meter
 	// freshUntil is the time until which requests start at a fresh stamp; see preferFreshStarts.
 	freshUntil atomic.Int64
 	collisions collisionStreak
@@ -79,7 +87,7 @@ type functionClass struct {
 func (e *Executor) getClass(name string) *functionClass {
 	class, isFound := e.classes.Load(name)
 	if !isFound {
-		class, _ = e.classes.LoadOrStore(name, &functionClass{})
+		class, _ = e.classes.LoadOrStore(name, &functionClass{meter: e.Monitor.GetMeter(name, function.Mutation)})
 	}
 	return class.(*functionClass)
 }
@@ -162,6 +170,7 @@ type invocation struct {
 	record         record   // of the last run
 	claimsRead     []string // by the last run
 	hasRun         bool
+	isCharged      bool // the last run writes the caller's rate limit, even if it has thrown
 }
 
 func (i *invocation) resolveFunction(at kv.Stamp) error {
@@ -201,13 +210,6 @@ func (i *invocation) runResolved(snapshot function.Snapshot, at kv.Stamp, worker
 		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
 	}
 	return outcome.Writes, reply, nil
-}
-
-func (i *invocation) runCallee(call *function.Call, at kv.Stamp) (function.Outcome, error) {
-	if i.request.Run != nil {
-		return i.request.Run(i.callee, call, at)
-	}
-	return i.callee.Run(call)
 }
 
 // recordFailure counts err, and returns toFailure(err).

@@ -92,7 +92,7 @@ func (e *execution) encodeRefusal(refusal *function.Error) []byte {
 
 // needsRecord also holds once the caller has got a retryable error, which tells it the request's id.
 func (e *execution) needsRecord() bool {
-	return e.record.failure == nil || !e.request.IsIDGenerated || e.isAnswered.Load()
+	return e.record.failure == nil || e.isCharged && !e.record.isRefusal || !e.request.IsIDGenerated || e.isAnswered.Load()
 }
 
 // preferFreshStarts follows a failed confirmation. If the run at a fresh stamp has less time than the last run took, it may end

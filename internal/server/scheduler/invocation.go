@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/runlog"
 )
 
 const maxClaimSetCount = 4
@@ -18,6 +19,7 @@ type profile struct {
 	flow           batch.Flow
 	runCount       atomic.Uint64
 	runNanoseconds atomic.Int64
+	meter          *runlog.Meter
 	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.
@@ -26,7 +28,7 @@ type profile struct {
 
 func (s *Scheduler) getProfile(name string) *profile {
 	if s.profiles[name] == nil {
-		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}}
+		s.profiles[name] = &profile{name: name, meter: s.runMonitor.GetMeter(name, function.Query), claimSets: [][]string{nil}}
 	}
 	return s.profiles[name]
 }

@@ -98,11 +98,13 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	if r.wasAborted {
 		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
 	}
+	w.origin = function.Origin{Logger: s.logger, Function: q.profile.name}
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
 		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: isStalled, IsAbandoned: &q.isRemoved,
 	})
 	r.claimNames, w.running = w.running.claimNames, refresh{}
 	runTime := s.host.Now() - startTime
+	q.profile.meter.Record(&w.call, &outcome, err, runTime)
 	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {
 		err = function.NewError(errorcode.LimitExceeded, "%s read from storage for %v, until its snapshot was no longer retained", q.profile.name, runTime.Round(time.Second))
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/interval"
+	"github.com/readset/readset/internal/server/runlog"
 )
 
 // Config holds the dependencies of a Scheduler. Registerer and Logger may be nil.
@@ -45,6 +46,7 @@ type Config struct {
 	PatchCheckInterval uint64
 	// SubqueryTableBytes bounds the outcomes of subqueries that are kept for other parents. 0 selects MaxSubqueryTableBytes.
 	SubqueryTableBytes int
+	Monitor            *runlog.Monitor // may be nil
 }
 
 // Scheduler is safe for concurrent use.
@@ -57,6 +59,7 @@ type Scheduler struct {
 
 	startTime          time.Duration
 	patchCheckInterval uint64
+	runMonitor         *runlog.Monitor
 	thrownLog          function.ThrownLog
 
 	metrics metrics
@@ -109,6 +112,7 @@ type Scheduler struct {
 // New starts a scheduler, which becomes the listener of config.Cache.
 func New(config Config) *Scheduler {
 	s := &Scheduler{
+		runMonitor:   config.Monitor,
 		host:         config.Host,
 		store:        config.Store,
 		cache:        config.Cache,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/patch"
 )
 
@@ -43,9 +44,10 @@ type Statistics struct {
 
 // FunctionStatistics sums the runs of one function since the server started.
 type FunctionStatistics struct {
-	Function   string  `json:"function"`
-	RunCount   uint64  `json:"runCount"`
-	RunSeconds float64 `json:"runSeconds"`
+	Function   string        `json:"function"`
+	Kind       function.Kind `json:"kind,omitzero"` // 0 for a query
+	RunCount   uint64        `json:"runCount"`
+	RunSeconds float64       `json:"runSeconds"`
 	// PatchCount is the number of patches, which RunCount does not include.
 	PatchCount uint64 `json:"patchCount"`
 	// Obstacle is a recent reason for a run instead of a patch, or nil. The dashboard names it in ObstacleField.

@@ -17,7 +17,8 @@ type worker struct {
 	*batch.Worker
 	snapshot *cache.Snapshot
 	call     function.Call
-	frames   []*frame // by the depth of a subquery, after the frame of the query
+	origin   function.Origin // of the next run
+	frames   []*frame        // by the depth of a subquery, after the frame of the query
 	trace    patch.Trace
 	patcher  patch.Patcher
 
@@ -81,7 +82,7 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	w.stamp = options.At
 	w.snapshot.Begin(options)
 	outermost := w.getFrame(0)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &outermost.recorder, Coroutine: &w.Coroutine}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &outermost.recorder, Coroutine: &w.Coroutine, Origin: w.origin}
 	outermost.begin(w.snapshot)
 	outcome, err := callee.Run(&w.call)
 	outermost.recorder.End()

@@ -112,7 +112,7 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		sessionPool.Put(s)
 	}()
 	if s.err != nil {
-		return function.Outcome{ClaimsRead: s.claimsRead}, s.err
+		return function.Outcome{ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead}, s.err
 	}
 	thrown = cmp.Or(s.nestingError, thrown)
 	if s.call.Subquery != nil {
@@ -123,15 +123,15 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 	}
 	if thrown != nil && thrown.Code == errorcode.LimitExceeded && s.kind == function.Query && s.usage.isLarge() {
 		// As a result, the error would register the whole read set, and each write to that would repeat the run.
-		return function.Outcome{ClaimsRead: s.claimsRead}, thrown
+		return function.Outcome{ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead}, thrown
 	}
 	if thrown != nil || s.usage.readBytes > patch.MaxBytes || s.exceedsReadLimit() {
 		s.call.Recorder.Discard()
 	}
 	if thrown != nil {
-		return function.Outcome{Thrown: thrown.Redact(), ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}, nil
+		return function.Outcome{Thrown: thrown.Redact(), ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}, nil
 	}
-	outcome := function.Outcome{Value: result, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}
+	outcome := function.Outcome{Value: result, ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}
 	if s.writes != nil && s.call.Subquery == nil {
 		outcome.Writes = s.writes.Items()
 	}

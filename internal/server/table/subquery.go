@@ -59,7 +59,8 @@ func (s *Session) runSubquery(callee function.Function, subquery *function.Subqu
 	run := func(recorder *patch.Recorder) (function.Outcome, error) {
 		return callee.Run(&function.Call{
 			Arguments: subquery.Arguments, Identity: parent.Identity, Snapshot: parent.Snapshot, ClaimObserver: parent.ClaimObserver,
-			Recorder: recorder, Subquery: subquery, SubqueryCache: parent.SubqueryCache,
+			Recorder: recorder, Origin: function.Origin{Logger: parent.Origin.Logger, Function: subquery.Name, RequestID: parent.Origin.RequestID},
+			Subquery: subquery, SubqueryCache: parent.SubqueryCache,
 		})
 	}
 	if parent.SubqueryCache == nil {

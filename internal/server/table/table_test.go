@@ -144,7 +144,7 @@ func TestThrownOutcomeKeepsClaimsAndDropsWrites(t *testing.T) {
 	thrown := function.NewUsageError("thrown")
 	outcome, err := session.Finish(nil, thrown)
 	require.NoError(t, err)
-	require.Equal(t, function.Outcome{Thrown: thrown, ClaimsRead: []string{"role", "sub"}}, outcome)
+	require.Equal(t, function.Outcome{Thrown: thrown, ReadCount: 1, ClaimsRead: []string{"role", "sub"}}, outcome)
 }
 
 // Clients choose cursors, and must not reach rows outside the range that the function chose.

@@ -38,7 +38,7 @@ type Code struct {
 
 // contextMethodVersions has the methods of a function's context that the servers of an earlier cluster version lack. Such a
 // server would throw where the others return a result. A call cannot be seen without a run, so the name of the method counts.
-var contextMethodVersions = map[string]clusterversion.Version{"runQuery": clusterversion.Versioned, "isPast": clusterversion.Expiry}
+var contextMethodVersions = map[string]clusterversion.Version{"runQuery": clusterversion.Versioned, "isPast": clusterversion.Expiry, "readsetVariables": clusterversion.Actions}
 
 // module is a compiled module and the functions that it exports.
 type module struct {
@@ -61,7 +61,9 @@ type declaration struct {
 	// ClockGranularityMillis is 0 unless the function is a query that may read the clock.
 	ClockGranularityMillis uint64          `json:"clockGranularityMs"`
 	Policy                 json.RawMessage `json:"policy"` // of an action, or nil
+	RateLimit              json.RawMessage `json:"rateLimit"`
 
+	rateLimit                  *function.RateLimit
 	policy                     function.ActionPolicy
 	validator, resultValidator *schema.Validator
 }
@@ -179,6 +181,9 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 			return nil, fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.policy, err = parseActionPolicy(declared.Policy); err != nil {
+			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+		}
+		if err := declared.parseRateLimit(); err != nil {
 			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.Returns == nil {

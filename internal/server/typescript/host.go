@@ -171,6 +171,7 @@ func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {
 	}
 	i.vm.BeginWait()
 	defer i.vm.EndWait()
-	i.code.logger.Log(context.Background(), level, "console", "function", i.function.name, "text", truncate(redact.Text(text), maxLogLineBytes))
+	i.call.Origin.Function = i.function.name
+	i.code.logger.Log(context.Background(), level, "console", append(i.call.ListLogAttributes(), "text", truncate(redact.Text(text), maxLogLineBytes))...)
 	return quickjs.Undefined, nil
 }

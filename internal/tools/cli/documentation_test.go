@@ -60,7 +60,7 @@ func requireTranscript(t *testing.T, standardInput, transcript string) {
 // Each page is followed from top to bottom. A TypeScript block names its file in its first line, and
 // a CSV block after its language.
 func TestDocumentedCommands(t *testing.T) {
-	for _, name := range []string{"functions.md", "actions.md", "convex.md", "schema.md", "import-export.md", "typescript-runtime.md"} {
+	for _, name := range []string{"functions.md", "actions.md", "convex.md", "diagnosis.md", "schema.md", "import-export.md", "typescript-runtime.md"} {
 		page, err := os.ReadFile("../../../docs/" + name)
 		require.NoError(t, err)
 		t.Run(name, func(t *testing.T) {

@@ -60,7 +60,7 @@ func NewRootCommand(options Options) *cobra.Command {
 	}
 	root.AddCommand(newStorageCommand(), newClusterCommand(options), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
 	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newSandboxCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
-	root.AddCommand(newJobCommand(), newEnvCommand(), newImportCommand(), newExportCommand(), newChangesCommand(), newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newJobCommand(), newEnvCommand(), newLogsCommand(), newImportCommand(), newExportCommand(), newChangesCommand(), newBackupCommand(), newRestoreCommand())
 	if options.GoApp != nil {
 		root.AddCommand(newGoVersionCommand(options.GoApp))
 	}

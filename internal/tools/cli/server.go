@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
+	"github.com/readset/readset/internal/server/runlog"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
 )
@@ -44,6 +45,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 		"longest silence toward a client that sends no maxStalenessMs, such as a plain event stream")
 	flags.Uint64Var(&config.PatchCheckInterval, "patch-check-interval", scheduler.DefaultPatchCheckInterval,
 		"compare one in this many patched results of each function with a full run; 1 compares all")
+	flags.DurationVar(&config.SlowRunThreshold, "slow-run-threshold", runlog.DefaultSlowThreshold, "log each run of a query or mutation that takes this long, and of an action that takes ten times as long")
 	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
 	flags.Var(&f.memory.clients, "client-memory", "memory for the requests, results and buffers of clients (default: a third of --memory without the cache)")
 }

@@ -78,14 +78,14 @@ export const encodeObject = (fields: object, name: string, json: string) =>
   `${JSON.stringify(fields).slice(0, -1)},${JSON.stringify(name)}:${json}}`;
 
 export async function callFunction(
-  kind: "query" | "mutation",
+  kind: string,
   call: { function: string; requestId?: string },
   argumentsJson: string,
 ): Promise<Reply> {
   const [body, signal] = [encodeObject(call, "args", argumentsJson), AbortSignal.timeout(callTimeoutMs)];
   const response = await sendRequest(`v1/${kind}`, { method: "POST", body, signal });
   const reply = (await response.json().catch(() => ({}))) as Reply;
-  if (!reply.timestamp && !reply.error) throw new Error(`HTTP status ${response.status}, without a reply`);
+  if (!("value" in reply) && !reply.error) throw new Error(`HTTP status ${response.status}, without a reply`);
   return reply;
 }
 

@@ -50,11 +50,15 @@ function renderReply(
     return createCard("Error", note, createElement("pre", {}, parts.filter(Boolean).join("\n\n")));
   }
   const verb = callee.kind === "mutation" ? "committed" : "read";
-  note.append(createBadge(`${verb} at ${formatTimestamp(timestamp ?? 0)}`, "success"));
+  note.append(createBadge(timestamp ? `${verb} at ${formatTimestamp(timestamp)}` : "returned", "success"));
   return createCard("Result", note, createElement("pre", {}, JSON.stringify(value, null, 2)));
 }
 
 function renderRunner(callee: AppFunction): HTMLElement {
+  if (callee.kind === "httpAction") {
+    const request = callee.name.replace(/^http:(\w+) /, "$1 /http");
+    return createCard(callee.name, createBadge("HTTP action", "warning"), createElement("pre", {}, request));
+  }
   const draftKey = `arguments ${callee.name}`;
   const editor = createElement("textarea", {
     value: sessionStorage.getItem(draftKey) ?? formatTemplate(callee),
@@ -76,7 +80,11 @@ function renderRunner(callee: AppFunction): HTMLElement {
     const isMutation = callee.kind === "mutation";
     if (isMutation) sessionStorage.setItem(pendingKey, requestId);
     const startTime = performance.now();
-    const reply = await callFunction(callee.kind, isMutation ? { ...call, requestId } : call, editor.value);
+    const reply = await callFunction(
+      callee.kind,
+      callee.kind === "query" ? call : { ...call, requestId },
+      editor.value,
+    );
     const isOutcomeKnown = !isMutation || (earlierId ? isFinalReply(reply) : !reply.error?.retryable);
     if (isOutcomeKnown && output.isConnected) sessionStorage.removeItem(pendingKey);
     return renderReply(callee, reply, (performance.now() - startTime) / 1000, isOutcomeKnown);
@@ -89,6 +97,7 @@ function renderRunner(callee: AppFunction): HTMLElement {
 
   function renderFailure(error: unknown): HTMLElement {
     let advice = callee.kind === "mutation" ? retryAdvice : "";
+    if (callee.kind === "action") advice = "The action may have had effects, or may still be running.";
     if (error instanceof SyntaxError) advice = "The arguments must be JSON.";
     return createCard("Error", "", createElement("pre", {}, `${describeError(error)}\n\n${advice}`.trim()));
   }
@@ -117,7 +126,7 @@ function renderRunner(callee: AppFunction): HTMLElement {
     callee.internal ? createBadge("internal", "neutral") : "",
     createBadge(callee.kind, callee.kind === "query" ? "accent" : "warning"),
   );
-  const hint = `Runs as the admin, with no user identity${callee.kind === "mutation" ? ", and writes to the live database" : ""}.`;
+  const hint = `Runs as the admin, with no user identity${callee.kind === "query" ? "" : ", and writes to the live database"}.`;
   const card = createCard(
     callee.name,
     badges,

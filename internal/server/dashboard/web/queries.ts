@@ -96,16 +96,17 @@ export function renderQueries(signal: AbortSignal): HTMLElement {
   );
   const functions = createTable<FunctionCost>(
     [
-      { title: "Function", render: (cost) => cost.function },
+      { title: "Function", render: (cost) => (cost.kind ? `${cost.function} (${cost.kind})` : cost.function) },
       ...costColumns,
       {
         title: "Patched",
         isNumeric: true,
-        render: ({ patchCount, runCount }) => `${Math.round((100 * patchCount) / Math.max(patchCount + runCount, 1))}%`,
+        render: ({ kind, patchCount, runCount }) =>
+          kind ? "" : `${Math.round((100 * patchCount) / Math.max(patchCount + runCount, 1))}%`,
       },
       { title: "Run forced by", render: (cost) => cost.obstacleField },
     ],
-    "No query has run.",
+    "No function has run.",
   );
   const keys = createTable<NonNullable<QueryReport["keys"]>[number]>(
     [

@@ -74,6 +74,8 @@ export interface StorageReport {
 
 export interface FunctionCost {
   function: string;
+  /** Absent for a query. */
+  kind?: AppFunction["kind"];
   runCount: number;
   runSeconds: number;
   patchCount: number;
@@ -127,7 +129,7 @@ export interface Table {
 
 export interface AppFunction {
   name: string;
-  kind: "query" | "mutation";
+  kind: "query" | "mutation" | "action" | "httpAction";
   internal: boolean;
   arguments: Field[] | null;
 }

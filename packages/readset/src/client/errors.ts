@@ -13,6 +13,7 @@ export type ErrorCode =
   | "conflict"
   | "sequence_aborted"
   | "overloaded"
+  | "rate_limited"
   | "unavailable"
   | "outcome_unknown"
   | "request_expired"

@@ -23,6 +23,7 @@ export interface FunctionDefinition<
   readonly requestHome: RequestHome | undefined;
   readonly clockGranularityMs: number | undefined;
   readonly policy: { timeoutMs: unknown; retry: unknown } | undefined;
+  readonly rateLimit: RateLimit | undefined;
   readonly handler: (ctx: never, args: never) => unknown;
 }
 
@@ -30,6 +31,12 @@ export interface FunctionDefinition<
 export interface RequestHome<ArgumentName extends string = string> {
   readonly table: string;
   readonly args: readonly ArgumentName[];
+}
+
+/** Each caller can make `count` calls at once, and one more after each `periodMs / count`, on all servers together. */
+export interface RateLimit {
+  readonly count: number;
+  readonly periodMs: number;
 }
 
 /** How a scheduled action is repeated after it throws or times out. The delay doubles after each attempt. */
@@ -77,6 +84,8 @@ export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx
         /** The longest time of one run. The default is 10 minutes, and the limit 1 hour. */
         timeoutMs?: Kind extends "action" ? number : never;
         retry?: Kind extends "action" ? RetryPolicy : never;
+        /** A call that throws counts too. A further call fails with the code `rate_limited`. */
+        rateLimit?: [Kind, V] extends ["mutation" | "action", "public"] ? RateLimit : never;
         handler: (ctx: Ctx, args: InferFields<Args>) => Result;
       }
     | ((ctx: Ctx) => Result),
@@ -116,6 +125,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       clockGranularityMs,
       timeoutMs,
       retry,
+      rateLimit,
       handler,
       ...unknownOptions
     } = options;
@@ -123,6 +133,9 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
       refuse(`unknown ${kind} option "${unknownOption}": expected "args", "returns" or "handler"`);
+    }
+    if (rateLimit !== undefined && (kind === "query" || visibility !== "public")) {
+      refuse('only a public mutation or action can have a "rateLimit"');
     }
     const hasPolicy = timeoutMs !== undefined || retry !== undefined;
     if (hasPolicy && kind !== "action") refuse('only an action can have a "timeoutMs" or a "retry"');
@@ -135,6 +148,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       requestHome: describeRequestHome(requestHome, kind === "mutation" && visibility === "public"),
       clockGranularityMs: describeClockGranularity(clockGranularityMs, kind),
       policy: hasPolicy ? { timeoutMs, retry } : undefined,
+      rateLimit,
       handler,
     } satisfies FunctionDefinition<Kind, V>;
   };

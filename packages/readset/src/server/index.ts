@@ -20,6 +20,7 @@ export {
   internalQuery,
   mutation,
   query,
+  type RateLimit,
   type RetryPolicy,
 } from "./functions.js";
 export { httpAction, httpRouter, type HttpAction, type HttpRouter, type Route } from "./http.js";

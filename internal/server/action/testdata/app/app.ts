@@ -80,3 +80,13 @@ export const leak = action({
     throw new ApplicationError(`bad key ${process.env[name]}`, { keys: [`<${process.env[name]}>`] });
   },
 });
+
+const limited = {
+  args: { fails: v.boolean() },
+  rateLimit: { count: 3, periodMs: 86_400_000 },
+  handler: (_: unknown, { fails }: { fails: boolean }) => {
+    if (fails) throw new ApplicationError("failed");
+  },
+};
+export const limitedMutation = mutation(limited);
+export const limitedAction = action(limited);

@@ -44,9 +44,12 @@ export function install(host: Host): [QueryCtx, MutationCtx] {
 export function describeFunctions(module: Record<string, FunctionDefinition | undefined>) {
   return Object.entries(module).flatMap(([name, definition]) => {
     if (definition?.isReadsetFunction !== true) return [];
-    const { kind, visibility, argumentFields, returns, requestHome, clockGranularityMs, policy } = definition;
+    const { kind, visibility, argumentFields, returns, requestHome, clockGranularityMs, policy, rateLimit } =
+      definition;
     const argumentType = { type: "object", fields: argumentFields };
-    return [{ name, kind, visibility, arguments: argumentType, returns, requestHome, clockGranularityMs, policy }];
+    return [
+      { name, kind, visibility, arguments: argumentType, returns, requestHome, clockGranularityMs, policy, rateLimit },
+    ];
   });
 }
 

@@ -1,0 +1,42 @@
+package mutation
+
+import (
+	"errors"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/ratelimit"
+)
+
+// runCallee charges the caller's rate limit, if there is one, and runs the function. The charge is then a write of every outcome.
+func (i *invocation) runCallee(call *function.Call, at kv.Stamp) (function.Outcome, error) {
+	limit := function.GetRateLimit(i.callee)
+	i.isCharged = false
+	if limit == nil || i.request.IsAdmin {
+		return i.measureRun(call, at)
+	}
+	charge, err := ratelimit.Charge(call.Snapshot, i.request.Function, limit, i.request.Caller)
+	if err != nil {
+		return function.Outcome{}, err
+	}
+	outcome, err := i.measureRun(call, at)
+	if failure, isFailure := errors.AsType[*function.Error](err); isFailure && failure.Code == errorcode.FunctionTimeout {
+		outcome.Thrown, err = failure, nil // a refusal would commit no write
+	}
+	outcome.Writes, i.isCharged = append(outcome.Writes, charge), err == nil
+	return outcome, err
+}
+
+func (i *invocation) measureRun(call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {
+	clock, meter := i.executor.transactor.host, i.executor.getClass(i.request.Function).meter
+	call.Origin = function.Origin{Logger: meter.GetLogger(), Function: i.request.Function, RequestID: &i.request.ID}
+	startTime := clock.Now()
+	if i.request.Run != nil {
+		outcome, err = i.request.Run(i.callee, call, at)
+	} else {
+		outcome, err = i.callee.Run(call)
+	}
+	meter.Record(call, &outcome, err, clock.Now()-startTime)
+	return outcome, err
+}
