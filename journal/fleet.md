@@ -353,3 +353,6 @@ Timestamps are a third of all frames: each batch goes to three voters, and each 
 
 The collapse repeated, for 17 s. A goroutine dump had 4,894 first runs that had their rows and waited for a processor, and most processors waited for the cache's mutex. My first
 guesses, the clients' backoff and the storage nodes' reads, were wrong: storage was half idle. [Two causes fed each other](mass-resume.md).
+
+**Fourth question.** With [that fixed](mass-resume.md), one [witness](witnesses.md), the [shorter retransmission timeout](retransmission-timeout.md) and fewer round trips, does a third of the fleet meet the claim p99 of 150 ms and the
+bound for a killed server? If the p99 holds, the same question goes to the whole fleet on 12 servers.
