@@ -99,6 +99,8 @@ func (l *layout) close() {
 	for _, reservation := range l.reservations {
 		reservation.Release()
 	}
+	// A child process has a copy of the descriptor between its fork and its exec, so closing alone may leave the lock held.
+	_ = syscall.Flock(int(l.lock.Fd()), syscall.LOCK_UN)
 	_ = l.lock.Close()
 }
 
