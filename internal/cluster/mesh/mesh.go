@@ -214,6 +214,9 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 	sender, relay := hop, (*peer)(nil)
 	if envelope.Source != "" {
 		sender, relay = m.getPeer(envelope.Source), hop
+		if len(envelope.Messages) > 0 {
+			m.adoptRelay(sender, relay)
+		}
 	}
 	switch {
 	case envelope.Kind == wire.Envelope_PING:

@@ -174,6 +174,33 @@ func TestBrokenLinkIsRelayedUntilItHeals(t *testing.T) {
 	}
 }
 
+// The server reaches only the last node. n0 has never sent to the server, and knows many processes that cannot relay.
+func TestAnswersReturnThroughTheRelayOfTheirRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, bridge = 8, "n7"
+		n := newTestNetwork(t, nodeCount)
+		for index := range nodeCount {
+			n.meshes["server"].Send(fmt.Sprint("n", index))
+			n.meshes["n0"].Send(fmt.Sprint("n", index))
+		}
+		time.Sleep(tickInterval)
+		for index := range nodeCount - 1 {
+			node := fmt.Sprint("n", index)
+			n.setCut(true, link{"server", node}, link{node, "server"})
+		}
+		for index := range 100 {
+			n.meshes["n0"].Send(fmt.Sprint("client", index))
+		}
+		time.Sleep((suspectTicks + nodeCount/relayProbeCount + 1) * tickInterval)
+		require.True(t, n.meshes["server"].IsReachable("n0"), "the search has tried every node, %s among them", bridge)
+		n.meshes["server"].Send("n0", &wire.Message{})
+		time.Sleep(5 * time.Millisecond)
+		n.meshes["n0"].Send("server", &wire.Message{})
+		time.Sleep(5 * time.Millisecond)
+		n.update(func() { require.Equal(t, 1, n.messageCounts[link{"n0", "server"}]) })
+	})
+}
+
 func TestFailedRelayIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newTestNetwork(t, 3)

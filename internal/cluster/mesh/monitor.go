@@ -49,6 +49,7 @@ type peer struct {
 
 	relay                 *peer // through which a ping was recently answered, or nil
 	relayUnconfirmedTicks int
+	searchIndex           int // in Mesh.peers, of the last candidate for relay
 }
 
 func (p *peer) isDown() bool { return p.unconfirmedTicks >= downTicks }
@@ -176,16 +177,36 @@ func (m *Mesh) appendPings(pings []transmission, monitored *peer) []transmission
 	return pings
 }
 
-// chooseRelays returns a random few of the storage nodes that could forward to recipient.
+// chooseRelays returns the next few of the storage nodes that could forward to recipient. A search starts at a random node, and
+// tries each before it repeats any.
 func (m *Mesh) chooseRelays(recipient *peer) []*peer {
+	if recipient.unconfirmedTicks == suspectTicks {
+		recipient.searchIndex = int(m.host.Uint64() % uint64(len(m.peers)))
+	}
 	var relays []*peer
-	offset := int(m.host.Uint64() % uint64(len(m.peers)))
-	for index := 0; index < len(m.peers) && len(relays) < relayProbeCount; index++ {
-		candidate := m.peers[(offset+index)%len(m.peers)]
+	for count := 0; count < len(m.peers) && len(relays) < relayProbeCount; count++ {
+		recipient.searchIndex = (recipient.searchIndex + 1) % len(m.peers)
+		candidate := m.peers[recipient.searchIndex]
 		if candidate.canRelay && candidate.unconfirmedTicks < suspectTicks &&
 			candidate != recipient.relay && candidate.address != m.options.Address {
 			relays = append(relays, candidate)
 		}
 	}
 	return relays
+}
+
+// adoptRelay takes messages of sender that came through relay, so sender has given up the direct link. Their answers return
+// the same way, unless that link is known to work. A search of its own would lose them meanwhile, unknown to sender.
+func (m *Mesh) adoptRelay(sender, relay *peer) {
+	if sender.isMonitored(m.tickCount) && sender.unconfirmedTicks < suspectTicks {
+		return
+	}
+	sender.monitorUntilTick = m.tickCount + monitorTicks
+	if !sender.isDown() {
+		sender.unconfirmedTicks = downTicks
+		sender.pathVersion++
+	}
+	if sender.needsRelay() {
+		sender.confirmRelay(relay)
+	}
 }
