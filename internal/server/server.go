@@ -147,6 +147,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	// The dashboard samples the server's own metrics, without the costlier ones of the process.
 	metrics := prometheus.NewRegistry()
 	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
+	s.pool.OwnProcessors()
 	registerAdmissionGauges(metrics, s.pool)
 	runMemoryBytes := cmp.Or(config.RunMemoryBytes, cache.DefaultRunMemoryBytes)
 	subqueryTableBytes := min(runMemoryBytes/8, scheduler.MaxSubqueryTableBytes)

@@ -126,6 +126,7 @@ func (n *Node) connectComponents() {
 		Send: n.outbox.queue, SendUnmonitored: n.outbox.sendUnmonitored, GetClusterInfo: n.info.Load,
 		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
+	n.Pool.OwnProcessors()
 	n.WAL = wal.NewWriter(wal.Config{Host: h, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
 		if n.flusher.Flush(); duration > 0 {
 			metrics.syncSeconds.Observe(duration.Seconds())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/readset/readset/internal/base/fifo"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/process"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	LongJobTime = 5 * time.Millisecond
 	// A worker with a backlog flushes once it has worked workPerFlush times as long as its last flush took.
 	workPerFlush = 8
+	// yieldInterval is how long workers that occupy all processors keep the goroutines that read sockets waiting.
+	yieldInterval = time.Millisecond
 	// maxWorkerCount bounds the jobs in progress, blocked ones included. New work is admitted to half of it.
 	maxWorkerCount = 1 << 14
 	maxIdleCount   = 64
@@ -44,6 +47,7 @@ func (f JobFunc) RunJob(w *Worker) { f(w) }
 type Pool struct {
 	host           host.Host
 	processorCount int
+	ownsProcessors bool // see OwnProcessors
 	flush          func()
 
 	unusedQueues sync.Pool // of *queue
@@ -56,6 +60,7 @@ type Pool struct {
 	jobCount    uint64                  // ever queued
 	expiring    fifo.Queue[expiringJob] // oldest first
 	windows     [newWorkClassCount]window
+	yieldTime   time.Duration // when a worker last yielded, or the pool was idle
 	busy        []*Worker
 	idle        []*Worker       // the last is woken first, since its stack is still cached
 	counts      [stateCount]int // of busy workers
@@ -76,6 +81,17 @@ func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 		}
 	}
 	return p
+}
+
+// OwnProcessors declares that the jobs are most of the computation of the process. The pool then uses only as many workers as
+// the process has processors at the time, and lets the other goroutines run. Call it before the first job.
+func (p *Pool) OwnProcessors() { p.ownsProcessors = true }
+
+func (p *Pool) getProcessorCount() int {
+	if p.ownsProcessors {
+		return process.LimitProcessorCount(p.processorCount)
+	}
+	return p.processorCount
 }
 
 // Add queues a short job that is charged to no flow. Such jobs start in order. It does not block.
@@ -120,7 +136,7 @@ func (p *Pool) startWorkerIfLate(now time.Duration) {
 	if p.root.queuedCount == 0 || p.isClosed {
 		return
 	}
-	if runningCount := p.counts[running]; !p.isStarting && runningCount < p.processorCount && len(p.busy) < maxWorkerCount {
+	if runningCount := p.counts[running]; !p.isStarting && runningCount < p.getProcessorCount() && len(p.busy) < maxWorkerCount {
 		leaf := p.chooseJob(now)
 		if leaf != nil && (runningCount == 0 || leaf.getJobDelay(now) >= maxQueueDelay) {
 			p.startWorker()

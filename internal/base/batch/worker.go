@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/base/coroutine"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/process"
 )
 
 type workerState uint8
@@ -61,9 +62,12 @@ func (w *Worker) run() {
 func (w *Worker) runJobs() {
 	p := w.pool
 	now := p.host.Now()
+	if len(p.busy) == 1 { // otherwise this worker may have taken over a processor that has not been idle
+		p.yieldTime = now
+	}
 	for flushTime := now + maxQueueDelay; ; {
 		var leaf *queue
-		if p.counts[running] <= p.processorCount {
+		if p.counts[running] <= p.getProcessorCount() {
 			leaf = p.chooseJob(now)
 		}
 		switch {
@@ -75,6 +79,13 @@ func (w *Worker) runJobs() {
 			now = p.host.Now()
 			flushTime = now + min(workPerFlush*(now-startTime), LongJobTime)
 			p.mutex.Lock()
+		case leaf != nil && p.needsYield(now):
+			p.yieldTime = host.Forever // so that only this worker yields
+			p.mutex.Unlock()
+			process.Yield()
+			now = p.host.Now()
+			p.mutex.Lock()
+			p.yieldTime = now
 		case leaf != nil:
 			if p.tryResume(leaf, now) {
 				continue
@@ -106,8 +117,15 @@ func (p *Pool) tryResume(leaf *queue, now time.Duration) bool {
 	return isResumption
 }
 
+func (p *Pool) needsYield(now time.Duration) bool {
+	return p.ownsProcessors && now-p.yieldTime >= yieldInterval && p.counts[running]+p.counts[runningLong] >= p.getProcessorCount()
+}
+
 func (w *Worker) beginJob(leaf *queue, job queuedJob, now time.Duration) {
 	w.leaf, w.job, w.isOverdue = leaf, job, leaf.class == Mutation && now-job.time >= MaxWaitTime
+	if now-job.time >= process.BacklogDelay {
+		process.RecordBacklog()
+	}
 	w.startRunning(now)
 	w.pool.startWorkerIfLate(now)
 	if w.hasOutput {
@@ -123,6 +141,11 @@ func (w *Worker) endJob(now time.Duration) {
 }
 
 func (w *Worker) setState(state workerState) {
+	if w.state == runningLong {
+		process.AddLongTasks(-1)
+	} else if state == runningLong {
+		process.AddLongTasks(1)
+	}
 	w.pool.counts[w.state]--
 	w.pool.counts[state]++
 	w.state = state
@@ -204,7 +227,7 @@ func (w *Worker) BeginBlocking() {
 // handOverProcessor gives the next job the processor of a job that is about to wait. The runtime then runs that job on the same
 // thread. Workers otherwise start one at a time, each on a thread that has to wake, and many short waits leave processors idle.
 func (p *Pool) handOverProcessor(now time.Duration) {
-	if p.counts[running] >= p.processorCount {
+	if p.counts[running] >= p.getProcessorCount() {
 		return
 	}
 	leaf := p.chooseJob(now)
@@ -241,7 +264,7 @@ func (w *Worker) canResume(now time.Duration) bool {
 			return false
 		}
 	}
-	return p.counts[running] <= p.processorCount
+	return p.counts[running] <= p.getProcessorCount()
 }
 
 func (w *Worker) resume(now time.Duration) {

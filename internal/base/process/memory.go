@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -12,10 +13,15 @@ import (
 )
 
 const (
-	// maxGCPercent halves the collector's default work, and the time in which it takes every idle processor.
-	maxGCPercent = 200
-	// minHeadroomBytes is the garbage that may accumulate beside a cache that is most of the heap.
-	minHeadroomBytes = 512 << 20
+	// The headroom is the garbage that accumulates between two collections. It is headroomPercent of the live heap, and at
+	// least minHeadroomBytes unless that exceeds maxHeadroomPercent.
+	headroomPercent    = 75
+	maxHeadroomPercent = 200
+	minHeadroomBytes   = 384 << 20
+	minLiveBytes       = 4 << 20 // as the runtime assumes
+	// backstopPercent relates the runtime's own heap goal to the headroom. The runtime starts at 70% of its goal or later, so
+	// it collects only if the headroom is overrun between two measurements.
+	backstopPercent = 160
 	// adjustmentInterval is how long the collector's settings may lag behind the memory outside the Go heap.
 	adjustmentInterval = 100 * time.Millisecond
 	// marginDivisor sets the part of a budget that covers that lag, and the runtime's overshoot of its limit.
@@ -42,47 +48,77 @@ func GetDefaultBudgetBytes() (int64, error) {
 
 // memoryUsage is one measurement of the process.
 type memoryUsage struct {
-	liveHeapBytes int64
-	runtimeBytes  int64 // what the runtime counts against its memory limit
-	residentBytes int64 // also has the program's text and the heaps of TypeScript; 0 without /proc
+	liveHeapBytes   int64
+	allocatedBytes  int64 // since the start of the process
+	collectionCount uint64
+	runtimeBytes    int64 // what the runtime counts against its memory limit
+	residentBytes   int64 // also has the program's text and the heaps of TypeScript; 0 without /proc
 }
 
 func measureMemoryUsage() memoryUsage {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	metrics.Read(samples)
 	self, _ := procfs.Self()
 	status, _ := self.Stat()
 	return memoryUsage{
-		liveHeapBytes: int64(samples[0].Value.Uint64()),
-		runtimeBytes:  int64(samples[1].Value.Uint64() - samples[2].Value.Uint64()),
-		residentBytes: int64(status.ResidentMemory()),
+		liveHeapBytes:   int64(samples[0].Value.Uint64()),
+		allocatedBytes:  int64(samples[1].Value.Uint64()),
+		collectionCount: samples[2].Value.Uint64(),
+		runtimeBytes:    int64(samples[3].Value.Uint64() - samples[4].Value.Uint64()),
+		residentBytes:   int64(status.ResidentMemory()),
 	}
 }
 
-// computeSettings returns the arguments of debug.SetGCPercent and debug.SetMemoryLimit.
-func (m Memory) computeSettings(usage memoryUsage) (gcPercent int, limitBytes int64) {
-	headroomBytes := max((usage.liveHeapBytes-m.CacheBytes)*maxGCPercent/100, minHeadroomBytes)
-	gcPercent = int(min(100*headroomBytes/max(usage.liveHeapBytes, 1)+1, maxGCPercent))
-	externalBytes := max(usage.residentBytes-usage.runtimeBytes, 0)
-	return gcPercent, max(m.BudgetBytes-m.BudgetBytes/marginDivisor-externalBytes, 0)
+// collectorSettings are derived from one memoryUsage.
+type collectorSettings struct {
+	headroomBytes int64
+	gcPercent     int   // for debug.SetGCPercent
+	limitBytes    int64 // for debug.SetMemoryLimit
 }
 
-// adjustCollector never returns. GOGC replaces its percentage, and GOMEMLIMIT can lower its limit.
+func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
+	liveBytes := max(usage.liveHeapBytes, minLiveBytes)
+	headroomBytes := min(max((liveBytes-m.CacheBytes)*headroomPercent/100, minHeadroomBytes), liveBytes*maxHeadroomPercent/100)
+	externalBytes := max(usage.residentBytes-usage.runtimeBytes, 0)
+	return collectorSettings{
+		headroomBytes: headroomBytes,
+		gcPercent:     int(backstopPercent*headroomBytes/liveBytes + 1),
+		limitBytes:    max(m.BudgetBytes-m.BudgetBytes/marginDivisor-externalBytes, 0),
+	}
+}
+
+// adjustCollector never returns. It starts each collection itself, so that collectGarbage can add a processor, and no
+// goroutine has to assist. GOGC replaces the headroom, and GOMEMLIMIT can lower the limit.
 func (m Memory) adjustCollector() {
 	maxLimitBytes, hasFixedPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") != ""
-	var currentPercent int
-	var currentLimitBytes int64
+	var current collectorSettings
+	var collected memoryUsage // the first measurement after the last collection
+	var isCollecting atomic.Bool
 	stepBytes := max(m.BudgetBytes/64, 1)
 	for ticker := time.NewTicker(adjustmentInterval); ; <-ticker.C {
-		gcPercent, limitBytes := m.computeSettings(measureMemoryUsage())
-		limitBytes = min(limitBytes/stepBytes*stepBytes, maxLimitBytes)
+		wasCollecting, usage := isCollecting.Load(), measureMemoryUsage()
+		settings := m.computeSettings(usage)
+		settings.limitBytes = min(settings.limitBytes/stepBytes*stepBytes, maxLimitBytes)
 		// Each of these calls stops the world, so an unchanged setting is not repeated.
-		if gcPercent != currentPercent && !hasFixedPercent {
-			debug.SetGCPercent(gcPercent)
+		if settings.gcPercent != current.gcPercent && !hasFixedPercent {
+			debug.SetGCPercent(settings.gcPercent)
 		}
-		if limitBytes != currentLimitBytes {
-			debug.SetMemoryLimit(limitBytes)
+		if settings.limitBytes != current.limitBytes {
+			debug.SetMemoryLimit(settings.limitBytes)
 		}
-		currentPercent, currentLimitBytes = gcPercent, limitBytes
+		current = settings
+		if usage.collectionCount != collected.collectionCount {
+			collected = usage
+		}
+		if usage.allocatedBytes-collected.allocatedBytes >= settings.headroomBytes && !hasFixedPercent && !wasCollecting {
+			isCollecting.Store(true)
+			go func() {
+				defer isCollecting.Store(false)
+				collectGarbage()
+			}()
+		}
 	}
 }

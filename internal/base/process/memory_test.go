@@ -10,19 +10,21 @@ const gibibyte = int64(1 << 30)
 
 func TestCacheGetsNoCollectorHeadroom(t *testing.T) {
 	for _, test := range []struct{ cacheBytes, liveBytes, expectedHeadroomBytes int64 }{
-		{0, 4 * gibibyte, 8 * gibibyte},
+		{0, 4 * gibibyte, 3 * gibibyte},
 		{16 * gibibyte, gibibyte / 8, gibibyte / 4},
 		{16 * gibibyte, 4 * gibibyte, minHeadroomBytes},
-		{16 * gibibyte, 17 * gibibyte, 2 * gibibyte},
+		{16 * gibibyte, 20 * gibibyte, 3 * gibibyte},
 	} {
-		gcPercent, _ := Memory{CacheBytes: test.cacheBytes}.computeSettings(memoryUsage{liveHeapBytes: test.liveBytes})
-		require.InEpsilon(t, test.expectedHeadroomBytes, test.liveBytes*int64(gcPercent)/100, 0.05, "%+v", test)
+		settings := Memory{CacheBytes: test.cacheBytes}.computeSettings(memoryUsage{liveHeapBytes: test.liveBytes})
+		require.Equal(t, test.expectedHeadroomBytes, settings.headroomBytes, "%+v", test)
+		const earliestTriggerPercent = 70 // of the runtime's own headroom
+		require.Greater(t, test.liveBytes*int64(settings.gcPercent)/100*earliestTriggerPercent/100, settings.headroomBytes, "%+v", test)
 	}
 }
 
 func TestMemoryOutsideTheRuntimeLowersItsLimit(t *testing.T) {
 	for residentBytes, expected := range map[int64]int64{0: 9 * gibibyte, 3 * gibibyte: 9 * gibibyte, 5 * gibibyte: 7 * gibibyte, 20 * gibibyte: 0} {
-		_, limitBytes := Memory{BudgetBytes: 10 * gibibyte}.computeSettings(memoryUsage{runtimeBytes: 3 * gibibyte, residentBytes: residentBytes})
-		require.Equal(t, expected, limitBytes)
+		settings := Memory{BudgetBytes: 10 * gibibyte}.computeSettings(memoryUsage{runtimeBytes: 3 * gibibyte, residentBytes: residentBytes})
+		require.Equal(t, expected, settings.limitBytes)
 	}
 }

@@ -12,6 +12,10 @@ var tuning sync.Once
 func Tune(memory Memory) {
 	tuning.Do(func() {
 		tuneSystem()
+		if y, err := newYielder(); err == nil {
+			processYielder.Store(y)
+		}
 		go memory.adjustCollector()
+		go adjustProcessors()
 	})
 }

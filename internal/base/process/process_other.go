@@ -2,4 +2,11 @@
 
 package process
 
+import (
+	"errors"
+	"time"
+)
+
 func tuneSystem() {}
+
+func getIdleTime() (time.Duration, error) { return 0, errors.ErrUnsupported }

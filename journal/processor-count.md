@@ -1,0 +1,42 @@
+# Processors that follow the idle cores
+
+## Problem
+
+A server's profile was flat: a quarter was writes to clients, and nothing else reached a tenth. But every process assumed that all cores were its own. Eight processes on 8 cores
+kept over 40 threads, each hand-over between goroutines woke one, and a collection or a herd took all of them at once.
+
+## Options
+
+The settings alternated every 6 s within one run of `dispatch --scale 0.04`, with 2 servers and 3 storage nodes on 3 cores of a busy machine. Cells are µs of CPU for each commit, in two periods.
+Latency there was noise.
+
+| Setting of the servers | Servers |
+|---|---|
+| Unchanged | 688, 635 |
+| `GOMAXPROCS=2` | 664, 684 |
+| One worker, and all processors | 583, 616 |
+| `SCHED_BATCH` | 614, 631 |
+| `GOMAXPROCS=1` | 545, 523 |
+
+Only one processor removes the wake-ups, since the runtime wakes a thread whenever a processor is idle. It has three problems:
+
+| Problem | Answer |
+|---|---|
+| A busy processor polls the network only every 10 ms, and `runtime.Gosched` does not change that | A worker with a backlog waits each millisecond for a pipe that it has written itself |
+| `GOMAXPROCS` cannot change during a collection, which takes a quarter of a processor that is 80% busy | The process starts each collection itself, and adds a processor first. No goroutine has to assist either |
+| One thread is slower while cores are idle, and loses against other programs with many threads | The policy below |
+
+## Policy
+
+Every 100 ms a process takes the processors that it has used, plus the idle cores beyond one. A process that uses all its processors doubles them, and each job that computes for long gets its own.
+
+The first version had no other rule. Beside busy compilers a thread gets a third of a core, so the process never looked saturated and would have stayed at one.
+Doubling at any backlog was rejected by argument: near capacity all processes would double, become less efficient, and keep the backlog. So only a process with a backlog and less than 0.7 cores does.
+
+## Cost
+
+On cores that other programs saturate, a process with much work gets about one core where it got several. Setting `GOMAXPROCS` turns the policy off. Each change of the count stops the world briefly.
+
+## Headroom
+
+A subscription had 7 to 9 KB of live heap, and the rest of its 27 to 30 KB was the headroom of `GOGC=200`. The headroom is now 75% of the live heap, and at least 384 MiB unless that exceeds 200%.
