@@ -1,11 +1,11 @@
-.PHONY: build generate generate-protobuf check-generated test test-quick test-go test-race test-typescript test-alternatives test-alerts test-upgrade lint
+.PHONY: build generate generate-protobuf check-generated test test-quick test-go test-race test-typescript test-alternatives test-alerts test-manifests test-upgrade lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 
 # Without CGO_ENABLED=0, Go links the C library dynamically wherever a C compiler is installed.
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -ldflags "-X github.com/readset/readset/internal/base/version.release=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/ ./cmd/...
 
 generate: generate-protobuf node_modules/.package-lock.json
 	npm run build:embedded
@@ -71,6 +71,10 @@ bin/readset-$(PREVIOUS_RELEASE):
 # Needs promtool, from Prometheus.
 test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yml
+
+# Needs etcd, kube-apiserver and kubectl.
+test-manifests:
+	scripts/check-manifests.sh
 
 # The TypeScript tests check the embedded bundles.
 check-generated:

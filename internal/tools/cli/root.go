@@ -9,13 +9,15 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"runtime"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/readset/readset/internal/base/version"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/catalog"
 )
 
@@ -44,10 +46,7 @@ func Main(options Options) {
 func NewRootCommand(options Options) *cobra.Command {
 	root := newGroupCommand("readset", "A reactive database on a sharded, replicated, transactional store")
 	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: --data-dir is READSET_DATA_DIR."
-	root.Version = "(unknown)"
-	if build, isKnown := debug.ReadBuildInfo(); isKnown {
-		root.Version = build.Main.Version
-	}
+	root.Version = fmt.Sprintf("%s (cluster versions %d to %d, %s, %s/%s)", version.GetName(), clusterversion.Initial, clusterversion.Latest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	root.SilenceUsage = true
 	root.SilenceErrors = true
 	root.PersistentFlags().String("log-level", "info", "lowest level to log: debug, info, warn or error")

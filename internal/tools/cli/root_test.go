@@ -52,3 +52,24 @@ func TestSystemdEnvironmentFilesSetExistingFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestKubernetesManifestsSetExistingFlags(t *testing.T) {
+	readManifest := func(name string) string {
+		contents, err := os.ReadFile("../../../deploy/kubernetes/" + name + ".yaml")
+		require.NoError(t, err)
+		return string(contents)
+	}
+	commonVariables, serverVariables, isFound := strings.Cut(readManifest("kustomization"), "name: readset-server")
+	require.True(t, isFound)
+	for name, variables := range map[string]string{"storage": commonVariables, "server": commonVariables + serverVariables} {
+		command, _, err := NewRootCommand(Options{}).Find([]string{name})
+		require.NoError(t, err)
+		settings := regexp.MustCompile(`- (?:--|(?:name: )?READSET_)([\w-]+)=?(.*)`).FindAllStringSubmatch(readManifest(name)+variables, -1)
+		require.Greater(t, len(settings), 8)
+		for _, setting := range settings {
+			flag := command.Flag(strings.ToLower(strings.ReplaceAll(setting[1], "_", "-")))
+			require.NotNil(t, flag, setting[0])
+			require.NoError(t, flag.Value.Set(setting[2]), setting[0])
+		}
+	}
+}
