@@ -22,7 +22,7 @@ type Store interface {
 	// Read returns one result per range, exact at the stamp. It waits only for locks on the keys
 	// that it returns or proves absent.
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)
-	// Commit makes one attempt to commit the transaction.
+	// Commit makes one attempt to commit the transaction. A slow node can cause ErrOutcomeUnknown before the timeout.
 	Commit(transaction *Transaction, timeout time.Duration) (CommitResult, error)
 	// StartCommit is Commit without blocking, and sends nothing before Flush. It calls done once, perhaps
 	// before it returns or on a task that receives from the network, so done must not block.

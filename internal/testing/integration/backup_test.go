@@ -201,16 +201,36 @@ func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes i
 		request.Home = getTestHome(request.Hash)
 		request.TimeMillis, request.Reply = uint64(time.Now().Add(lead).UnixMilli()), fmt.Appendf(nil, "%*d", replyBytes, index)
 	}
-	result, err := c.client.Commit(group, testTimeout)
+	result, err := retryUnknownOutcome(func() (kv.CommitResult, error) { return c.client.Commit(group, testTimeout) })
 	require.NoError(c.t, err)
 	for index, request := range group.Requests {
-		records = append(records, kv.CommittedRequest{Hash: request.Hash, TimeMillis: request.TimeMillis, Timestamp: result.Timestamp - uint64(count-1-index), Reply: request.Reply})
+		record := kv.CommittedRequest{Hash: request.Hash, TimeMillis: request.TimeMillis, Timestamp: result.Timestamp - uint64(count-1-index), Reply: request.Reply}
+		if len(result.Duplicates) > 0 {
+			found, err := c.findRequest(record)
+			require.NoError(c.t, err)
+			record.Timestamp = found.Timestamp
+		}
+		records = append(records, record)
 	}
 	return records
 }
 
 func (c *testCluster) findRequest(record kv.CommittedRequest) (*kv.CommittedRequest, error) {
-	return c.client.FindRequest(kv.Request{Hash: record.Hash, Home: getTestHome(record.Hash), TimeMillis: record.TimeMillis}, testTimeout)
+	request := kv.Request{Hash: record.Hash, Home: getTestHome(record.Hash), TimeMillis: record.TimeMillis}
+	return retryUnknownOutcome(func() (*kv.CommittedRequest, error) { return c.client.FindRequest(request, testTimeout) })
+}
+
+// retryUnknownOutcome repeats an attempt that has request records, as a server does. An attempt with one participant
+// ends with kv.ErrOutcomeUnknown after 600 ms, whatever its timeout, and the next one can conflict with it.
+func retryUnknownOutcome[T any](attempt func() (T, error)) (T, error) {
+	deadline := time.Now().Add(testTimeout)
+	for isRetry := false; ; isRetry = true {
+		result, err := attempt()
+		shouldRetry := errors.Is(err, kv.ErrOutcomeUnknown) || isRetry && errors.Is(err, kv.ErrConflict)
+		if !shouldRetry || time.Now().After(deadline) {
+			return result, err
+		}
+	}
 }
 
 // checkedContext calls check whenever it is asked for its error, as a restore does before each transaction.
