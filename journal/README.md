@@ -56,6 +56,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The app names the user, and a stored queue has a real lock](named-user-and-locked-queue.md)
 - [The TypeScript client's mutation queue](offline-mutations.md)
 - [Detecting an empty or old disk](old-disks.md)
+- [One sync for an append to the log](one-sync.md)
 - [Certificates, alerts and units](operations.md)
 - [Relays between a large cluster and its oracle](oracle-relays.md)
 - [Feedback loops](overload.md)
@@ -83,6 +84,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Timeouts on slow paths](slow-paths.md)
 - [Moving clients off a slow server](slow-servers.md)
 - [What rose in the soak](soak.md)
+- [What a commit costs a storage node](storage-cpu.md)
 - [Shared subqueries](subqueries.md)
 - [Time zones and locales in TypeScript functions](time-zones.md)
 - [The transport between nodes](transport.md)
