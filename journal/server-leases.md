@@ -24,8 +24,51 @@ server had failed. `chaos` hid part of it: it stopped counting a push when the c
 
 | Fault | Cause | Fix |
 |---|---|---|
-| After an outage of storage, new pages avoided a server for a minute | The server that recovered last lost a client, and took that for a sign that it was slow | The mark ends when most other leases have expired or were late too. A failed renewal keeps its peak for the next |
+| After an outage of storage, new pages avoided a server for a minute | The server that recovered last lost a client, and took that for a sign that it was slow | The mark ends when most other leases have expired or report an outage. A first fix looked at their peak delay, which lasts for one renewal; the simulation showed a server that missed it |
 | Found by reading: a server that is cut off while its last view shows no timely server never moves a client | The view never changes | An outdated view names all servers |
 | Found by reading: on a server with 20 idle phones, each was pinged every 2 s | The measurement of the link picked any connection | It skips leases above 10 s |
+
+The first version had 621 violations in one run of `chaos`, and a later clean run skipped two of its four faults. Their output was not kept, so neither is explained for certain.
+The stricter `chaos` reports each delivery that a reconnect makes late, and the runs below have thousands of those and no other kind. `chaos` stops injecting when a fault
+or its recovery fails, and says so only among the missed bounds.
+
+## Behind a load balancer
+
+`chaos --preload 1 --scale 0.01 --haproxy ALGORITHM` on 4 cores of a busy machine, one run each. Cells are the worst push, in seconds.
+
+| Change | `isolate-server`, leastconn | `pause-server`, leastconn | `slow-cpu-server`: leastconn; roundrobin; no proxy |
+|---|---|---|---|
+| First version | 13.0 | 2.9 | |
+| A failing server keeps the sockets of departed and refused clients open; clients repeat a dial of a single URL at once | 2.1 | 1.5 | 22.7; -; 2.1 |
+| A departure counts when the socket hangs up | | | 10.2; -; 1.4 |
+| A server that sheds for lack of CPU accepts nothing; a move behind one URL is urgent | | | 12.2; 2.6; 1.7 |
+
+- `leastconn` sends every dial to the server that clients have just left, until health checks remove it. HAProxy counts a session until the server closes it, so a paused server does not
+  attract dials, and a failing one now imitates that. Closing the listener would make proxies retry elsewhere, but in an outage of storage no server would answer `/healthz` or `/metrics`.
+- A starved server handled the closes of departed clients 7 s late, and so did not learn that moves worked.
+- The last change did not help `leastconn`, and its effect on `roundrobin` by itself was not measured. The documented configuration now uses `roundrobin`.
+
+## Dials that feed themselves
+
+On saturated cores a failover took 5 to 17 s. A profile put 45% of the extra CPU in dials. Counters in the Go client, at scale 0.02 on 4 cores of a busy machine, one run each:
+
+| Change | `isolate-server`: dials for each moved client; needless silences; worst push | `pause-server`: dials for each moved client; worst push |
+|---|---|---|
+| Before | 6.6; 3,600; 4.8 s | 3.7; 2.7 s |
+| The link's delay ends at TCP's acknowledgment; no drain during moves; a busy server needs a timely target | 3.6; 3,100; 2.4 s | 4.9; 4.0 s |
+| The client reads once more after its timeout | 2.1; 0; 2.7 s | 4.0; 3.1 s |
+| The Go client adds its own scheduling delay to each step of a race | 1.2; 0; 1.7 s | 2.1; 3.9 s |
+
+Wrong guess: that the servers' heartbeats were late. The generator stalled, and its timers fired before it polled the sockets. Its late pongs also made every server report a slow link.
+The pushes of `pause-server` did not improve: it ran on three servers' clients, or with other load on those cores, and the resumes alone saturate them.
+
+## Other results
+
+RESULTS
+
+## Constants
+
+The count of 74 covered the balancer, the shedder, and the clients' dials, paths, watchdogs and backlogs: 23 in the server, 27 in Go and 24 in TypeScript. Their successors have 44: 15, 12 and 14,
+and the 3 bounds of `maxStalenessMs`. **The goal of 37 is missed.** Each of the rest is a separate decision, and writing it as an expression would only hide it.
 
 `--heartbeat-interval` was accepted and ignored. Removing it would stop servers whose unit files have it, for no gain, so it again sets the interval of the clients that ask for no lease.

@@ -63,6 +63,19 @@ test("a dead zone of four minutes does not make Chromium delay the next WebSocke
   assert.equal(client.getConnectionState().status, "connected");
 });
 
+test("a page connects as soon as the browser reports a network", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(3), true);
+  for (let outageCount = 0; outageCount < 5; outageCount++) {
+    simulation.isOnline = false;
+    simulation.disconnectAll();
+    await simulation.advanceTime(60_000);
+    simulation.isOnline = true;
+    simulation.pageListeners.get("online")!();
+    await simulation.advanceTime(50);
+    assert.equal(client.getConnectionState().status, "connected");
+  }
+});
+
 test("a paused client opens no socket, and sends its mutations once it resumes", async () => {
   const { simulation, client, subscription, counts } = await connectInSimulation(listUrls(1));
   client.pause();

@@ -186,6 +186,7 @@ export class ReadsetClient {
         this.#connection.restart(new Error("the page has returned from the back/forward cache"));
         this.#mutations.handlePageShow();
       },
+      handleOnline: () => this.#connection.retryNow(),
       handlePageHide: () => this.#results?.flush(),
     });
     if (user !== undefined) this.#tab.recordUser(this.#identity.key!);

@@ -146,6 +146,13 @@ export class Connection {
     this.#reconnect(cause, 0);
   }
 
+  /** Ends a backoff, or an attempt that may wait for a network that has gone. */
+  retryNow(): void {
+    if (this.isConnected) return;
+    this.#failureCount = 0;
+    this.#scheduleConnect(0);
+  }
+
   get isPaused(): boolean {
     return this.#isPaused;
   }

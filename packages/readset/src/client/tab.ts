@@ -5,6 +5,8 @@ export interface TabListener {
   handlePageShow(): void;
   /** The page is closing, or enters that cache. */
   handlePageHide(): void;
+  /** The device has a network again. */
+  handleOnline(): void;
 }
 
 /**
@@ -21,6 +23,7 @@ export class Tab {
     private readonly listener: TabListener,
   ) {
     this.#storageKey = `readset/2/user/${clusterName}`;
+    globalThis.addEventListener?.("online", this.#handleOnline);
     globalThis.addEventListener?.("pagehide", this.#handlePageHide);
     // Chromium dispatches `resume` and `visibilitychange` before `pageshow`, and the app's listeners may mutate.
     globalThis.addEventListener?.("resume", this.#checkUser, { capture: true });
@@ -36,6 +39,7 @@ export class Tab {
   }
 
   close(): void {
+    globalThis.removeEventListener?.("online", this.#handleOnline);
     globalThis.removeEventListener?.("pagehide", this.#handlePageHide);
     globalThis.removeEventListener?.("resume", this.#checkUser, { capture: true });
     globalThis.removeEventListener?.("pageshow", this.#handlePageShow, { capture: true });
@@ -44,6 +48,8 @@ export class Tab {
   #readUser(): string {
     return accessTabStorage((items) => items.getItem(this.#storageKey)) ?? "";
   }
+
+  readonly #handleOnline = (): void => this.listener.handleOnline();
 
   readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
     if (persisted) this.#cachedState = { userKey: this.#readUser() };

@@ -59,6 +59,8 @@ export class Simulation {
   silentSocketCount = 0;
   /** Replaces the model of a server that has only mutations. */
   openSession: ((sendLine: (line: object) => void) => ModelSession) | undefined;
+  /** The last listener for each type of a page's events. */
+  readonly pageListeners = new Map<string, () => void>();
   /** Added to the time that each line of the server takes. */
   linkDelayMs = 0;
   /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
@@ -131,6 +133,7 @@ export class Simulation {
       () => ({ WebSocket: this.#createSocketClass(page) }),
       {
         isSecureContext: true,
+        addEventListener: (type: string, listener: () => void) => this.pageListeners.set(type, listener),
         navigator: { locks: this.#createLocks(page) },
         ...(this.options.isBrowser && { origin: "https://app.invalid" }),
         fetch: () => (this.isOnline ? Promise.resolve({ status: 400 }) : Promise.reject(new Error("offline"))),
