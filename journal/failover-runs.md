@@ -109,3 +109,16 @@ The other five met every bound. The first two columns of figures are the last de
 
 A delivery counts as infinite if its subscription lost its socket and was closed before it resumed. Go had 4, 1 and 0 of those, and TypeScript 134, 114 and 163.
 All but one, in Go 1, were in periods that allow late updates. In TypeScript 3, the last delivery of personalized `cold` was infinite.
+
+## With server leases
+
+From here on, a push counts until the client holds it, its reconnect included, so the figures above are not comparable with the worst push, only with resume p99. See server-leases.md.
+`chaos --preload 1 --scale 0.1 --sample 0.125 --warmup 5s`, on 32 cores that ran nothing else. A cell has the worst push and the outage. Every violation was a late update.
+
+| First version, wait for the host | Results | Violations |
+|---|---|---|
+| 74 | `kill-server` **2.32**, 1.27; `pause-server` **5.72, 3.79**; `isolate-server` **5.81**, 2.65; `kill-zone` **5.89, 8.14**; `isolate-zone` **8.18, 3.41** | 46,633 |
+| 28 | `slow-cpu-server` **8.15**, 9.96; `slow-link-server` **3.88**, 4.44; `slow-link-to-clients` **4.98**, 3.32 | 0 |
+| 2, `--haproxy roundrobin` | `pause-server` **9.36, 8.87**; `isolate-server` **17.25, 16.84** | 75,320 |
+
+In one run of `hot --preload 1 --results personalized --variants single`, no client moved. The last delivery took 0.85 s, and the bystanders' p99 of 0.63 s missed its bound.

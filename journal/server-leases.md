@@ -64,7 +64,17 @@ The pushes of `pause-server` did not improve: it ran on three servers' clients, 
 
 ## Other results
 
-RESULTS
+On 4 cores of a busy machine, with real processes:
+
+| Measurement | Result |
+|---|---|
+| Packets to and from 20 idle TypeScript clients with `maxStalenessMs` 60,000 and a paused one, in 600 s, without TLS | 1,080: 324 for each idle client and hour |
+| Stale samples of a client behind a proxy with a round trip of 1 s, in 600 s | 0 of 29,632 |
+| 20 TypeScript clients of the last release, when their server is paused; stopped | The next push took 0.93; 0.20 s |
+| The demo page, reloaded while storage has no majority, until it is live after the outage | 0.13 to 1.34 s in 24 runs, always back on its first server. A test of this once took over 30 s, which did not recur |
+| `chaos --preload 1 --scale 0.01`, all 23 default faults | No violation or missed bound. Worst push: `kill-server` 0.75, `pause-server` 1.85, `isolate-server` 1.21, other minority faults at most 0.55 s |
+
+The runs at scale 0.1 are in failover-runs.md.
 
 ## Constants
 
