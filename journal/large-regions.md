@@ -98,6 +98,9 @@ One weight for count, writes and bytes lets empty regions make up for bytes. So 
 
 With 4 to 12 stores the result is 1.04 to 1.08. Hot regions are still placed by their writes only.
 
+On real nodes (`TestLargeDataBalance`), a fourth node joined three with 9 GiB each, beside 200 commits a second. The four regions, of up to 4,324 MiB, split into 24. The nodes ended with 6,872 to 6,964 MiB of replicas, and
+6,926 to 7,190 MiB of files. With 7 GiB each, the replicas ended 1.10 apart.
+
 ## Senders of a repair
 
 Only a leader sends snapshots, at a limited rate. The first rule moved the leaderships of *waiting* regions until the backlogs were even. It gained nothing on real nodes, and its test only summed the bytes of each

@@ -214,6 +214,12 @@ func (r *Replica) findSuccessor(isEligible func(*member) bool) *member {
 			candidates = append(candidates, m)
 		}
 	})
+	// A leader with a slow disk applies a removal long after the removed voter has, which then ignores the transfer.
+	if logged := r.findUnappliedDescriptor(); logged != nil {
+		if staying := slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return !logged.HasVoter(m.StoreId) }); len(staying) > 0 {
+			candidates = staying
+		}
+	}
 	// A leader that has been removed can commit nothing, so a successor that is shedding is better than none.
 	isShedding := func(m *member) bool { return m.peer.IsShedding() }
 	if healthy := slices.DeleteFunc(slices.Clone(candidates), isShedding); len(healthy) > 0 || r.IsMember(r.ID) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -197,11 +198,29 @@ func decodeConfChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	return joint
 }
 
-// applyMembership executes a configuration change, whose context is the next descriptor.
-func (r *Replica) applyMembership(entry *raftpb.Entry) {
+// decodeMembership returns a configuration change, and the next descriptor, which is its context.
+func (r *Replica) decodeMembership(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *wire.Region) {
 	change, next := decodeConfChange(entry), &format.Region{}
 	disk.Decode(keys.GetLogEntry(r.RegionID, entry.GetIndex()), change.Context, next)
-	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next.ToWire()) {
+	return change, next.ToWire()
+}
+
+// findUnappliedDescriptor returns the result of the last configuration change that the log has but has not applied, or nil.
+func (r *Replica) findUnappliedDescriptor() *wire.Region {
+	entries, err := r.Log.Entries(r.GetAppliedIndex()+1, r.Log.GetLastIndex()+1, math.MaxUint64)
+	disk.Check(err)
+	for _, entry := range slices.Backward(entries) {
+		if entry.GetType() != raftpb.EntryNormal {
+			_, next := r.decodeMembership(entry)
+			return next
+		}
+	}
+	return nil
+}
+
+func (r *Replica) applyMembership(entry *raftpb.Entry) {
+	change, next := r.decodeMembership(entry)
+	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next) {
 		if len(next.Replicas) < len(r.members) {
 			r.following.unsettledIndex = r.Log.GetLastIndex()
 		}

@@ -36,6 +36,7 @@ var scriptedScenarios = []scenario{
 	{"blocked-first-entry", useFixedLayout, runBlockedFirstEntry},
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
 	{"removed-leader", useNoCollection, runRemovedLeader},
+	{"removal-on-stalled-leader", useNoCollection, runRemovalOnStalledLeader},
 	{"unannounced-removal", useNoCollection, runUnannouncedRemoval},
 	{"leader-without-followers", useNoCollection, runLeaderWithoutFollowers},
 	{"power-loss-after-removal", useNoCheckpoints, runPowerLossAfterRemoval},

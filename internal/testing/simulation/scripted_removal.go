@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/testing/simulation/history"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // startRemoval replaces b by d among the idle rows' voters, and returns as a sends the entry that removes b. No other region has
@@ -112,4 +113,29 @@ func runPowerLossAfterRemoval(w *world) {
 	}
 	w.requireFailover()
 	l.a.start()
+}
+
+// runRemovalOnStalledLeader stalls the leader's disk as it logs a removal, which so only the followers apply. It must not hand over to
+// the removed replica.
+func runRemovalOnStalledLeader(w *world) {
+	l, endOutage := w.prepareRemoval()
+	defer endOutage()
+	removed, staying := l.b, l.c
+	if w.DrawBool(0.5) {
+		removed, staying = staying, removed
+	}
+	disk := l.a.engine
+	defer disk.SetStalled(false)
+	defer w.addRule(network.Verdict{}, func(packet network.Packet) bool {
+		if (messageFilter{removals, l.a.address, anyAddress}).matches(packet) {
+			disk.SetStalled(true)
+		}
+		return false
+	})()
+	w.process.Go(func() {
+		w.logger.Info("move ended", "removed", removed.address, "error", w.tryMove(l.rowRegionID, time.Second, l.a, staying, l.d))
+	})
+	w.requireMessage(messageFilter{removals, l.a.address, anyAddress})
+	w.sleep(time.Second)
+	w.requireFailover()
 }
