@@ -356,3 +356,14 @@ guesses, the clients' backoff and the storage nodes' reads, were wrong: storage 
 
 **Fourth question.** With [that fixed](mass-resume.md), one [witness](witnesses.md), the [shorter retransmission timeout](retransmission-timeout.md) and fewer round trips, does a third of the fleet meet the claim p99 of 150 ms and the
 bound for a killed server? If the p99 holds, the same question goes to the whole fleet on 12 servers.
+
+| Run | Result |
+|---|---|
+| Steady | Claim 45 / 118 ms, 9.3 frames a commit, no late update. 0.3 leader transfers and 5 confirmations a second, so the fence no longer matters |
+| One of four servers killed, on slower machines than before | No collapse, but resumes took 24 s at 2,300 a second and server, and an answer 9 s. Half of the processors waited for the cache's mutex |
+
+**Fifth question.** Does a cache miss that takes that mutex once, instead of three times, raise the rate of resumes? Both builds alternate on the same machines.
+
+It does not. One run each: the three servers resumed 1,557, 4,788 and 3,546 subscriptions a second with the change, and 1,573, 7,343 and 5,249 without; the last took 25 and 23 s. Processors then waited
+for the one remaining acquisition, or for the mutex of the storage client. The change gave the flights of reads a mutex of their own, and published the log's view atomically; it was dropped. The slowest server had little CPU left
+once it had a third more clients, and used 5.5 of 8 cores. I think that on these machines a sleeping waiter is costly to wake, so that any contended mutex caps the rate. Installing fills and sending reads in batches, on one task, is the next thing to try.
