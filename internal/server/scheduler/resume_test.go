@@ -45,8 +45,10 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 			mutation := f.startNewWork()
 			timestamp := f.write("a", strconv.Itoa(index))
 			require.GreaterOrEqual(t, existing.getLabel(), timestamp)
+			earlierCount := countResults(resumed)
 			sleepFor(readDelay)
-			require.InDelta(t, (index+1)*windowSize, countResults(resumed), windowSize/4, "the window bounds the reads in progress")
+			// A run takes its permit at its first read, so the runs on other processors can exceed the window.
+			require.InDelta(t, windowSize, countResults(resumed)-earlierCount, windowSize/8, "the window bounds the reads in progress")
 			require.True(t, mutation.isAdmitted.Load())
 			if index == 9 {
 				resumed[len(resumed)-1].requireEvents("stale")
