@@ -32,6 +32,31 @@ grown with the number of waiting actions:
 Jobs without capacity first used the list of deferred jobs, which is retried once a second. With room for five actions, 120 jobs took 20 s. A backlog for each function, checked every
 20 ms, takes under 2 s.
 
+## Measurements
+
+Single runs of `readset-bench actions` on 4 cores of a busy machine, which three storage nodes, the servers, the mock service and the load generator shared. None is from a quiet machine.
+
+| `faults` | Claims | Requests to the service | Accepted more than once | Violations |
+|---|---|---|---|---|
+| TypeScript | 10,000, and 999 that threw | 10,619 | 73 | 0 |
+| Go | The same | 10,586 | 43 | 0 |
+
+| TypeScript, one server | First version | With both changes below, two runs |
+|---|---|---|
+| Called actions a second | 1,108 | 2,044 and 1,745; Go 3,834 |
+| Scheduled actions a second | 295 | 1,177 and 971; Go 1,709 |
+| Delivery p99: steady, while 5,000 actions start, while they wait | 22, 50, 35 ms | 33, 80, 61 ms and 26, 83, 36 ms |
+| Resident memory: steady, at most | 613, 4,661 MiB | 623, 3,846 MiB and 584, 3,546 MiB |
+
+- A new VM takes 3.6 ms, and a short action under 1 ms. In one queue for processors, each new run went before the runs whose answers had arrived, so no VM was free and each run
+  created one. Started runs now go first, and at most 256 jobs are starting.
+- The snapshots that waiting runs had dropped stayed in the Go heap until a collection. They are now mapped.
+
+The p99 is within twice its steady value while the actions wait, but 2.3 to 3.2 times while they start, since the VMs take a core for 14 s. Copying one VM's heap into the next would save
+that, but the heap holds absolute addresses.
+
+The change that added actions made the snapshot of a query's VM 3.4 KiB larger, from 299.4 KiB. `BenchmarkDispatch` and `BenchmarkRuntime/empty` did not change beyond their noise of about 10%.
+
 ## Tests of an app
 
 | Question | Chosen | Rejected |
