@@ -63,7 +63,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
+	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newExpiryCommand(), newIdleCommand(),
 		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
 		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newWorkerCommand())
 	return root

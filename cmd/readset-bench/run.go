@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -45,7 +46,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.IntVar(&options.SocketCount, "sockets", 0, "sockets that carry the subscriptions (default: one per user, 3,400 per 0.01 of scale)")
 	flags.Float64Var(&options.SampleFraction, "sample", options.SampleFraction,
 		"share of subscriptions whose every result is checked; all last results are checked")
-	flags.IntVar(&options.CheckpointsPerTruck, "preload", 24, "checkpoints of history per truck")
+	flags.IntVar(&options.CheckpointsPerTruck, "preload", cmp.Or(options.CheckpointsPerTruck, 24), "checkpoints of history per truck")
 	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for outstanding answers, and then for updates")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write every node's profiles and metrics of the measured time to this directory")
 	options.Pinning.AddFlags(flags)

@@ -76,6 +76,17 @@ func newSoakCommand() *cobra.Command {
 		func(ctx context.Context) (*scenario.SoakReport, error) { return scenario.RunSoak(ctx, options) })
 	command.Flags().DurationVar(&options.Duration, "duration", scenario.RequestWarmup+time.Hour, "measured time, which includes the warm-up of each trend")
 	command.Flags().DurationVar(&options.Interval, "interval", time.Minute, "time covered by one row of the report")
+	command.Flags().DurationVar(&options.CheckpointLifetime, "checkpoint-lifetime", 0, "let checkpoints expire after this time, in place of deleting them")
+	command.Flags().DurationVar(&options.VersionRetention, "version-retention", 0, "the flag of the storage nodes; a short one shortens the warm-up")
+	return command
+}
+
+func newExpiryCommand() *cobra.Command {
+	options := scenario.ExpiryOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125, CheckpointsPerTruck: 500}}
+	command := newScenarioCommand("expiry", "Compare the CPU time that removes an expired row with that which inserted it", &options.Options,
+		func(ctx context.Context) (*scenario.ExpiryReport, error) { return scenario.RunExpiry(ctx, options) })
+	command.Flags().DurationVar(&options.Lifetime, "lifetime", 2*time.Minute, "time from the start of the run until the preloaded checkpoints expire")
+	command.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "measured time after the expiry")
 	return command
 }
 

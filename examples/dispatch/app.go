@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/readset/readset"
 )
@@ -43,9 +44,15 @@ func WriteTypeScriptApp(directory string, otherApp fs.FS) error {
 }
 
 // NewApp returns the Go version. Pass it to readset.Main to build a server binary.
-func NewApp() *readset.App {
+func NewApp() *readset.App { return NewAppWithExpiry(0) }
+
+// NewAppWithExpiry is NewApp with checkpoints that expire, unless checkpointLifetime is 0. recordedAt is then in milliseconds.
+func NewAppWithExpiry(checkpointLifetime time.Duration) *readset.App {
 	app := readset.NewApp()
 	db := newDatabase(app)
+	if checkpointLifetime > 0 {
+		db.checkpoints.ExpireAfter("recordedAt", checkpointLifetime)
+	}
 
 	readset.Query(app, "loads:loadBoard", db.getLoadBoard)
 	readset.Query(app, "loads:personalBoard", db.getPersonalBoard)

@@ -89,16 +89,34 @@ func Check(options Options, part Part) *Findings {
 
 	results := newResultChecker(c)
 	for _, commit := range sortCommits(part.History.Mutations) {
+		c.replayExpiries(results, *commit)
 		results.checkThrough(commit.Timestamp - 1)
 		effect := c.model.Apply(c.Fleet.GetMutationArguments(commit.Mutation))
 		if part.OwnsMutations {
 			c.checkReply(commit, effect)
 		}
-		c.followCommit(commit, effect)
+		c.followCommit(commit, effect, false)
+	}
+	c.countIntervals()
+	// Drain does not wait for the expiries after the last commit, so only the results reflect them.
+	for timestamp, arguments := range c.model.TakeExpiries(math.MaxUint64) {
+		results.checkThrough(timestamp - 1)
+		for _, query := range c.model.Apply(arguments).Touched {
+			c.getGroup(query).lastCommit = timestamp
+		}
 	}
 	results.checkThrough(math.MaxUint64)
-	c.countIntervals()
 	return c.findings
+}
+
+// replayExpiries removes the rows that expire up to the commit next. Their time limits run from its acknowledgment, which is later.
+func (c *checker) replayExpiries(results *resultChecker, next history.Mutation) {
+	for timestamp, arguments := range c.model.TakeExpiries(next.Timestamp) {
+		results.checkThrough(timestamp - 1)
+		expiry := next
+		expiry.Timestamp = timestamp
+		c.followCommit(&expiry, c.model.Apply(arguments), true)
+	}
 }
 
 func (c *checker) findUnverifiableTimestamp() {
@@ -124,6 +142,11 @@ func FindRequiredLabels(fleet workload.Fleet, district int, mutations []*history
 	state := model.New(fleet.GetDistrict(district))
 	labels := map[workload.Query]uint64{}
 	for _, commit := range sortCommits(mutations) {
+		for timestamp, arguments := range state.TakeExpiries(commit.Timestamp) {
+			for _, query := range state.Apply(arguments).Touched {
+				labels[query] = max(labels[query], timestamp)
+			}
+		}
 		for _, query := range state.Apply(fleet.GetMutationArguments(commit.Mutation)).Touched {
 			labels[query] = commit.Timestamp
 		}
@@ -231,7 +254,7 @@ func (c *checker) groupSubscriptions() {
 // get a label at or after it. The model knows what the query read just before the commit, not at the
 // subscription's own label. If the two differ, a commit in between touched the subscription, whose
 // next result is then at or after this commit, or has read what this commit wrote.
-func (c *checker) followCommit(commit *history.Mutation, effect model.Effect) {
+func (c *checker) followCommit(commit *history.Mutation, effect model.Effect, isExpiry bool) {
 	var delivery *deliveryRecorder
 	for _, query := range effect.Touched {
 		group := c.groups[query]
@@ -246,6 +269,7 @@ func (c *checker) followCommit(commit *history.Mutation, effect model.Effect) {
 		for _, cursor := range group.active {
 			if delivery == nil {
 				delivery = c.newDeliveryRecorder(commit)
+				delivery.isExpiry = isExpiry
 			}
 			pushes := cursor.subscription.Pushes
 			for cursor.pushIndex < len(pushes) && pushes[cursor.pushIndex].Label < commit.Timestamp {

@@ -300,3 +300,41 @@ func TestUndeliveredCommitsAreInfiniteInPercentiles(t *testing.T) {
 	assert.Equal(t, time.Millisecond, distribution.GetPercentile(98).Round(100*time.Microsecond))
 	assert.Equal(t, Infinite, distribution.GetPercentile(99))
 }
+
+func TestExpiryIsExactAtTheLabelAndIsPushed(t *testing.T) {
+	t.Parallel()
+	const expiry = 2_000_000 // of every preloaded checkpoint
+	fleet := testFleet
+	fleet.CheckpointLifetime, fleet.PreloadMillis = time.Second, 1001
+	district := fleet.GetDistrict(0)
+	state, query := model.New(district), workload.Query{Kind: workload.RouteView, Subject: district.GetTruckID(0)}
+	computeDigest := func() history.Digest {
+		result, _ := state.Evaluate(query)
+		return history.ComputeDigest(encodeJSON(result))
+	}
+	live := computeDigest()
+	for _, arguments := range state.TakeExpiries(expiry) {
+		state.Apply(arguments)
+	}
+	expired := computeDigest()
+	laterCommit := &history.Mutation{
+		Mutation: workload.Mutation{Kind: workload.SetStatus, Subject: 1}, SentAt: time.Second, AnsweredAt: time.Second,
+		Outcome: history.Returned, Timestamp: expiry + 10, Reply: "1",
+	}
+	for name, test := range map[string]struct {
+		pushes   []history.Push
+		expected []Rule
+	}{
+		"exact":  {[]history.Push{{Label: expiry - 1, Digest: live}, {Label: expiry, Digest: expired}}, nil},
+		"early":  {[]history.Push{{Label: expiry - 1, Digest: expired}, {Label: expiry, Digest: expired}}, []Rule{WrongResult}},
+		"kept":   {[]history.Push{{Label: expiry, Digest: live}}, []Rule{WrongResult}},
+		"missed": {[]history.Push{{Label: expiry - 1, Digest: live}}, []Rule{MissedUpdate}},
+		"late":   {[]history.Push{{Label: expiry - 1, Digest: live}, {Label: expiry, Digest: expired, ReceivedAt: time.Minute}}, []Rule{LateUpdate}},
+	} {
+		subscription := &history.Subscription{Query: query, Connection: &history.Connection{}, ClosedAt: history.Never, Pushes: test.pushes}
+		findings := Check(Options{Fleet: fleet}, Part{History: history.District{
+			Mutations: []*history.Mutation{laterCommit}, Subscriptions: []*history.Subscription{subscription},
+		}})
+		assert.Equal(t, test.expected, slices.Collect(maps.Keys(findings.Violations)), name)
+	}
+}

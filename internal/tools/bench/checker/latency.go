@@ -160,6 +160,7 @@ type deliveryRecorder struct {
 	windowIndexes []int
 	classes       []*ClassStatistics // parallel to windowIndexes
 	hasExample    bool
+	isExpiry      bool // commit has the expiry's timestamp, and is otherwise the next commit
 }
 
 func (c *checker) newDeliveryRecorder(commit *history.Mutation) *deliveryRecorder {
@@ -222,10 +223,16 @@ func (r *deliveryRecorder) report(rule Rule, subscription *history.Subscription,
 		return
 	}
 	r.hasExample = true
+	if r.isExpiry {
+		defect += " the expiry before"
+	}
 	r.findings.Report(rule, "%s %s %s", subscription.Query, defect, r.describeMutation(r.commit))
 }
 
 func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, latency time.Duration) {
+	if r.isExpiry {
+		return
+	}
 	r.second.Delivery.Record(latency)
 	isClaimToBoard := getClass(r.commit) == Class{Kind: workload.ClaimLoad} && subscription.Query.Kind == workload.LoadBoard
 	for position, class := range r.classes {

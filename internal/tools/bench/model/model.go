@@ -27,6 +27,7 @@ type Model struct {
 	queuedAt   map[string]string           // depot by driver
 
 	offeredDrivers map[string][]string // by load
+	expiries       []expiry            // of the checkpoints, ascending
 }
 
 type depot struct {

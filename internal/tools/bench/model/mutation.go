@@ -85,6 +85,7 @@ func (m *Model) recordCheckpoint(row workload.Checkpoint) Effect {
 	if isNewest {
 		truck.position = &position{RecordedAt: row.RecordedAt, Latitude: row.Latitude, Longitude: row.Longitude, Speed: row.Speed}
 	}
+	m.scheduleExpiry(row)
 	effect := makeWrite(nil)
 	m.touch(&effect, isNewest, workload.RouteView, row.Truck)
 	m.touch(&effect, row.RecordedAt >= workload.StartTime, workload.TruckHistory, row.Truck)

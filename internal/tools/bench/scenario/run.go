@@ -52,6 +52,7 @@ type variant struct {
 	warmupRateFactor   float64
 	zoneCount          int
 	storageArguments   []string
+	checkpointLifetime time.Duration
 	startsIdle         bool // the scenario starts the traffic
 	usesItems          bool // the table of itemapp gets regions of its own
 	reservesLastServer bool // it gets none of the workload's clients
@@ -68,6 +69,7 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 		return nil, err
 	}
 	r := &run{Options: options, variant: variant, fleet: options.makeFleet(variant.herdSize)}
+	r.fleet.CheckpointLifetime, r.fleet.PreloadMillis = variant.checkpointLifetime, time.Now().UnixMilli()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
 		cancel(nil)
@@ -116,7 +118,7 @@ func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
 			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: r.variant.hasOwnAddresses, OnCrash: fail,
 			ZoneCount: r.variant.zoneCount, Executable: r.ServerExecutable, Pinning: r.Pinning, AdvertisesURLs: r.HasAffinity,
-			StorageArguments: r.variant.storageArguments,
+			StorageArguments: r.variant.storageArguments, CheckpointLifetime: r.variant.checkpointLifetime,
 		})
 		if err != nil {
 			return err
@@ -253,6 +255,12 @@ type period struct {
 }
 
 func (p period) getSeconds() float64 { return (p.end.at - p.start.at).Seconds() }
+
+// getCPUSeconds covers both tiers.
+func (p period) getCPUSeconds() float64 {
+	before, after := p.start.usage, p.end.usage
+	return after.Storage.CPUSeconds + after.Servers.CPUSeconds - before.Storage.CPUSeconds - before.Servers.CPUSeconds
+}
 
 // measurePeriod adds a window that lasts while perform runs. perform may set the window's other fields.
 func (r *run) measurePeriod(ctx context.Context, perform func(*checker.Window) error) (p period, err error) {

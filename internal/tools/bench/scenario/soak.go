@@ -15,6 +15,9 @@ import (
 type SoakOptions struct {
 	Options
 	Duration, Interval time.Duration
+	// CheckpointLifetime, unless it is 0, makes checkpoints expire in place of their deletion.
+	CheckpointLifetime time.Duration
+	VersionRetention   time.Duration // 0 selects the storage nodes' default
 }
 
 // SoakReport shows whether memory, disk and latency stay flat.
@@ -46,8 +49,17 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 	if options.Interval < time.Second || options.Duration < options.Interval {
 		return nil, fmt.Errorf("--interval is %s; it must be from 1s to --duration, which is %s", options.Interval, options.Duration)
 	}
+	if lifetime := options.CheckpointLifetime; lifetime < 0 || lifetime%time.Second != 0 || lifetime > 0 && len(options.URLs) > 0 {
+		return nil, fmt.Errorf("--checkpoint-lifetime is %s; it must be whole seconds, and 0 with --urls", lifetime)
+	}
 	// With the default retention, request records would make the disk grow for a day.
-	pruned := variant{traffic: workload.TrafficOptions{HasPruning: true}, storageArguments: []string{"--request-retention", "1h"}}
+	pruned := variant{
+		traffic: workload.TrafficOptions{HasPruning: options.CheckpointLifetime == 0}, checkpointLifetime: options.CheckpointLifetime,
+		storageArguments: []string{"--request-retention", "1h"},
+	}
+	if options.VersionRetention != 0 {
+		pruned.storageArguments = append(pruned.storageArguments, "--version-retention", options.VersionRetention.String())
+	}
 	return withRun(ctx, options.Options, pruned, func(ctx context.Context, r *run) (*SoakReport, error) {
 		periods := make([]period, options.Duration/options.Interval)
 		intervals := make([]SoakInterval, len(periods))
@@ -95,10 +107,9 @@ func readStolenSeconds() (float64, error) {
 }
 
 func describeInterval(current, first period) SoakInterval {
-	before, after := current.start.usage, current.end.usage
-	cpuSeconds := after.Storage.CPUSeconds + after.Servers.CPUSeconds - before.Storage.CPUSeconds - before.Servers.CPUSeconds
+	after := current.end.usage
 	return SoakInterval{
-		EndSecond: int64((current.end.at - first.start.at).Seconds()), ServerCPUCores: divide(cpuSeconds, current.getSeconds()),
+		EndSecond: int64((current.end.at - first.start.at).Seconds()), ServerCPUCores: divide(current.getCPUSeconds(), current.getSeconds()),
 		StorageMemory: toMebibytes(after.Storage.ResidentBytes), ServerMemory: toMebibytes(after.Servers.ResidentBytes),
 		Disk: toMebibytes(after.DiskBytes), RequestRecords: toMebibytes(after.RequestBytes),
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/readset/readset/examples/dispatch"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/tools/bench/affinity"
-	"github.com/readset/readset/internal/tools/bench/itemapp"
 	"github.com/readset/readset/internal/tools/bench/monitor"
 	"github.com/readset/readset/internal/tools/bench/target"
 	"github.com/readset/readset/internal/tools/localcluster"
@@ -47,7 +46,8 @@ type Options struct {
 	// ZoneCount, unless it is 0, is the number of zones over which the nodes of each tier are spread.
 	ZoneCount int
 	// StorageArguments are added to the command line of each storage node.
-	StorageArguments []string
+	StorageArguments   []string
+	CheckpointLifetime time.Duration // 0 if checkpoints do not expire
 	// Executable is the readset-bench that runs the nodes. Default: this process's.
 	Executable string
 	Pinning    affinity.Pinning
@@ -80,7 +80,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if options.UsesTypeScript {
-		if err = dispatch.WriteTypeScriptApp(c.local.GetPath("app"), itemapp.GetTypeScriptSources()); err == nil {
+		if err = writeTypeScriptApp(c.local.GetPath("app"), options.CheckpointLifetime); err == nil {
 			err = c.deployApp(ctx)
 		}
 	}
@@ -100,6 +100,8 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 	c := &Cluster{options: options, command: []string{cmp.Or(options.Executable, executable), GoNodeCommand}}
 	if options.UsesTypeScript {
 		c.command[1] = StockNodeCommand
+	} else if options.CheckpointLifetime > 0 {
+		c.command = append([]string{"env", lifetimeVariable + "=" + options.CheckpointLifetime.String()}, c.command...)
 	}
 	c.local, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: options.DataDirectory, Command: c.command, StorageNodeCount: options.StorageNodeCount, ServerCount: options.ServerCount,

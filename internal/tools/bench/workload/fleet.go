@@ -1,8 +1,11 @@
 // Package workload defines the dispatch workload: its rows, users, queries and mutations. Everything
-// is a pure function of a seed, so separate processes agree on the data without exchanging it.
+// but the dates of checkpoints that expire is a pure function of a seed, so separate processes agree on the data without exchanging it.
 package workload
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // The size of one district.
 const (
@@ -40,6 +43,10 @@ type Fleet struct {
 	DistrictCount int
 	// CheckpointsPerTruck is the length of each truck's preloaded history.
 	CheckpointsPerTruck int
+	// CheckpointLifetime, unless it is 0, makes checkpoints expire. They are then dated in milliseconds since the Unix epoch:
+	// the preloaded ones just before PreloadMillis, and the others by the generator's clock.
+	CheckpointLifetime time.Duration
+	PreloadMillis      int64
 	// HerdSize is the number of additional hub drivers, for subscribers of the hot write scenarios.
 	HerdSize int
 	// HasComputedQueries selects the queries that also compute with the fields that traffic changes.

@@ -214,7 +214,7 @@ func (d District) makeCheckpoint(truck int, sequence int64) Checkpoint {
 	random := d.newRandom(checkpointStream, truck, sequence)
 	return Checkpoint{
 		Truck:      d.GetTruckID(truck),
-		RecordedAt: getCheckpointTime(sequence),
+		RecordedAt: d.fleet.getCheckpointTime(sequence),
 		Latitude:   float64(2_600_000+random.IntN(2_200_000)) / 1e5,
 		Longitude:  float64(-12_300_000+random.IntN(5_000_000)) / 1e5,
 		Speed:      random.IntN(75),
@@ -223,7 +223,12 @@ func (d District) makeCheckpoint(truck int, sequence int64) Checkpoint {
 	}
 }
 
-func getCheckpointTime(sequence int64) int64 { return StartTime + 7*sequence }
+func (f Fleet) getCheckpointTime(sequence int64) int64 {
+	if f.CheckpointLifetime > 0 {
+		return f.PreloadMillis + sequence
+	}
+	return StartTime + 7*sequence
+}
 
 // makePosting returns a load as it is posted for the sequence-th time. Probe loads pay too little
 // to be on a board, and all have the same schedule.

@@ -98,7 +98,7 @@ func (f Fleet) GetMutationArguments(mutation Mutation) any {
 	case SetNotice:
 		return NoticeArguments{Depot: d.GetDepotID(object), Notice: fmt.Sprintf("Gate %d is open", mutation.Sequence)}
 	case PruneCheckpoints:
-		return PruneArguments{Truck: d.GetTruckID(subject), Before: getCheckpointTime(mutation.Sequence)}
+		return PruneArguments{Truck: d.GetTruckID(subject), Before: f.getCheckpointTime(mutation.Sequence)}
 	default:
 		panic(fmt.Sprintf("mutation kind %d is not below %d", mutation.Kind, MutationKindCount))
 	}

@@ -144,6 +144,9 @@ func (t *Traffic) generateCheckpoint() []Call {
 	t.checkpointCount++
 	record := t.makeCall(RecordCheckpoint, truck, truck, 0)
 	record.Mutation.Sequence = round
+	if fleet := t.district.fleet; fleet.CheckpointLifetime > 0 {
+		record.Mutation.Sequence = time.Now().UnixMilli() - fleet.PreloadMillis
+	}
 	if !t.options.HasPruning || (round+int64(truck))%pruneInterval != 0 {
 		return []Call{record}
 	}
