@@ -85,7 +85,7 @@ func newExpiryCommand() *cobra.Command {
 	options := scenario.ExpiryOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125, CheckpointsPerTruck: 500}}
 	command := newScenarioCommand("expiry", "Compare the CPU time that removes an expired row with that which inserted it", &options.Options,
 		func(ctx context.Context) (*scenario.ExpiryReport, error) { return scenario.RunExpiry(ctx, options) })
-	command.Flags().DurationVar(&options.Lifetime, "lifetime", 2*time.Minute, "time from the start of the run until the preloaded checkpoints expire")
+	command.Flags().DurationVar(&options.Lifetime, "lifetime", 3*time.Minute, "time from the start of the run until the preloaded checkpoints expire")
 	command.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "measured time after the expiry")
 	return command
 }

@@ -13,11 +13,17 @@ type expiry struct {
 	workload.PruneArguments
 }
 
+func compareExpiries(a, b expiry) int { return cmp.Compare(a.timestamp, b.timestamp) }
+
 func (m *Model) scheduleExpiry(row workload.Checkpoint) {
 	if lifetime := m.district.GetFleet().CheckpointLifetime; lifetime > 0 {
 		timestamp := uint64(1000*row.RecordedAt + lifetime.Microseconds())
-		insertSorted(&m.expiries, expiry{timestamp, workload.PruneArguments{Truck: row.Truck, Before: row.RecordedAt + 1}},
-			func(a, b expiry) int { return cmp.Compare(a.timestamp, b.timestamp) })
+		row := workload.PruneArguments{Truck: row.Truck, Before: row.RecordedAt + 1}
+		if m.hasInitialRows {
+			insertSorted(&m.expiries, expiry{timestamp, row}, compareExpiries)
+		} else { // New sorts them once
+			m.expiries = append(m.expiries, expiry{timestamp, row})
+		}
 	}
 }
 

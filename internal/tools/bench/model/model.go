@@ -28,6 +28,7 @@ type Model struct {
 
 	offeredDrivers map[string][]string // by load
 	expiries       []expiry            // of the checkpoints, ascending
+	hasInitialRows bool
 }
 
 type depot struct {
@@ -59,6 +60,8 @@ func New(district workload.District) *Model {
 			m.insertRow(row)
 		}
 	}
+	slices.SortFunc(m.expiries, compareExpiries)
+	m.hasInitialRows = true
 	return m
 }
 

@@ -56,9 +56,9 @@ type Usage struct {
 	SingleRegionCommits, MultiRegionCommits float64 // likewise
 	MutationRetries                         float64 // likewise
 	DistinctIntervals                       float64
-	// DiskBytes is the size of all stores, and RequestBytes that of the request records in them.
-	DiskBytes, RequestBytes float64
-	NodeCPUSeconds          map[Endpoint]float64
+	// DiskBytes is the size of all stores, and the others are those of the request records and rows in them.
+	DiskBytes, RequestBytes, RowBytes float64
+	NodeCPUSeconds                    map[Endpoint]float64
 }
 
 // Monitor samples a cluster.
@@ -136,6 +136,7 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		usage.MultiRegionCommits += state.totals[multiRegionMetric]
 		usage.DiskBytes += state.values[diskMetric]
 		usage.RequestBytes += state.values[tableMetric+"/requests"]
+		usage.RowBytes += state.values[tableMetric+"/rows"]
 		usage.DistinctIntervals += state.values[intervalMetric]
 	}
 	m.usage = usage

@@ -32,7 +32,7 @@ type ExpiryReport struct {
 	InsertMicroseconds        float64 `json:"insertMicrosecondsPerRow"`
 	StorageInsertMicroseconds float64 `json:"storageInsertMicrosecondsPerRow"` // part of InsertMicroseconds
 	RemovalMicroseconds       float64 `json:"removalMicrosecondsPerRow"`
-	DiskBefore                int64   `json:"diskBeforeMiB"`
+	DiskBefore                int64   `json:"diskBeforeMiB"` // of all rows, without the engine's log
 	DiskAfter                 int64   `json:"diskAfterMiB"`
 }
 
@@ -51,7 +51,8 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*ExpiryReport, error
 		waitErr := sleep(ctx, remaining)
 		before, beforeErr := r.measureSteadyPeriod(ctx, expiryIdleDuration)
 		removal, removalErr := r.measureProfiledPeriod(ctx, "removal", options.Duration)
-		if err := errors.Join(waitErr, beforeErr, removalErr); err != nil {
+		// finish needs traffic to stop.
+		if err := errors.Join(waitErr, beforeErr, removalErr, r.rampUp(ctx)); err != nil {
 			return nil, err
 		}
 		findings, err := r.finish(ctx)
@@ -64,13 +65,13 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*ExpiryReport, error
 			Setup: r.setup, Verdict: r.makeVerdict(findings), RowCount: rowCount,
 			InsertMicroseconds: convert(inserted.Storage.CPUSeconds + inserted.Servers.CPUSeconds), StorageInsertMicroseconds: convert(inserted.Storage.CPUSeconds),
 			RemovalMicroseconds: convert(max(0, removal.getCPUSeconds()-before.getCPUSeconds()/before.getSeconds()*removal.getSeconds())),
-			DiskBefore:          toMebibytes(removal.start.usage.DiskBytes), DiskAfter: toMebibytes(removal.end.usage.DiskBytes),
+			DiskBefore:          toMebibytes(removal.start.usage.RowBytes), DiskAfter: toMebibytes(removal.end.usage.RowBytes),
 		}
 		if report.RemovalMicroseconds > maxRemovalCPUFraction*report.InsertMicroseconds {
 			report.MissedBounds = append(report.MissedBounds, fmt.Sprintf("the removal took over %.0f%% of the CPU time of the insertion", 100*maxRemovalCPUFraction))
 		}
 		if report.DiskAfter > report.DiskBefore/2 {
-			report.MissedBounds = append(report.MissedBounds, "the removal freed less than half of the disk")
+			report.MissedBounds = append(report.MissedBounds, "the removal freed less than half of the rows' disk space")
 		}
 		return report, nil
 	})
@@ -79,7 +80,7 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*ExpiryReport, error
 // WriteText implements Report.
 func (r *ExpiryReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
-	printLine(output, "%d rows; disk %d MiB before their expiry, and %d MiB after", r.RowCount, r.DiskBefore, r.DiskAfter)
+	printLine(output, "%d rows expire; all rows take %d MiB of disk before, and %d MiB after", r.RowCount, r.DiskBefore, r.DiskAfter)
 	printLine(output, "CPU for each row: insertion %.1f us, of which %.1f us on storage; removal %.2f us, or %.1f%%",
 		r.InsertMicroseconds, r.StorageInsertMicroseconds, r.RemovalMicroseconds, divide(100*r.RemovalMicroseconds, r.InsertMicroseconds))
 	r.Verdict.writeText(output)
