@@ -38,3 +38,12 @@ The log has no request records. Finding the few whose ids are dated ahead takes 
 
 The simulation compares each window with the model, under overlapping faults, splits and merges: 120 runs passed. It catches a read below the collection bound at seed 1, and an answer from an incomplete history at seed 2.
 `TestStreamAndLogEqualTheHistoryUnderFaults` kills the consumer, its server, both backups and storage nodes, and compares the stream and ten restores with the acknowledged mutations.
+
+Beside the workload at 500 commits a second, on a loaded machine, in single runs:
+
+| | |
+|---|---|
+| From a commit's timestamp to its line | Median 54 ms, p99 103 ms |
+| A backlog of 4 minutes, or 121,000 transactions | 1.9 s |
+| CPU use of the cluster with a consumer | Within the noise |
+| Lag of a continuous backup to a directory, 40 samples | At most 1.0 s |

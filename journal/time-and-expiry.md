@@ -33,3 +33,18 @@ A longer lifetime is backfilled before its activation, and a shorter lifetime af
 
 The commit model shows that every participant must check the bound: with grants of two oracles, a check by the first participant alone commits too late. The simulation's scenarios `expiry-under-minority` and
 `expiry-under-changes` catch five deliberate bugs, at seeds 2, 2, 4, 12 and 4: an unchecked bound, a relabeled result, a patch that ignores expiries, no run at an expiry, and an early removal.
+
+## The cost of removal
+
+`readset-bench expiry` removes 1.5 million rows from three replicas. These runs had 4 cores of a machine with a load average near 100.
+
+| Run | Insertion in batches, us a row | Of that on storage | Removal, us a row | Share |
+|---|---|---|---|---|
+| With profiles | 84 | 45 | 12.6 | 15% |
+| Without | 78 | 41 | 13.9 | 18% |
+
+**The target of 10% is missed** against insertion in batches, and the benchmark fails. The workload inserts each checkpoint by a mutation of its own, which costs many times more.
+Of the removal, Pebble's flushes and compactions take two thirds, the scan a fifth, and the deletions a tenth. A sweep writes no log entry and no version, but it does write one Pebble tombstone for each row.
+
+- Range deletions would save the tombstones, but not the compactions, since each truck's expired rows lie between live rows. A sweep also reads off the actor, so a range could cover a later write.
+- A compaction filter would make removal almost free. Pebble has none.
