@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -249,6 +250,12 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c := startCluster(t, localcluster.Options{StorageNodeCount: 1, ServerCount: 1, HasNodeTLS: true})
 	_, storageMetrics := sendRequest(t, http.MethodGet, c.StorageNodes[0].AdminURL+"/metrics", "")
 	_, serverMetrics := sendRequest(t, http.MethodGet, c.Servers[0].AdminURL+"/metrics", "")
+	backupAddress, backupMetrics := chooseAddresses(t, 1)[0], ""
+	startCommand(t, getCommand(t, "backup", t.TempDir(), "--continuous", "--data-dir", c.GetPath(""), "--http-listen", backupAddress)...)
+	require.Eventually(t, func() bool {
+		_, backupMetrics = sendRequest(t, http.MethodGet, "http://"+backupAddress+"/metrics", "")
+		return strings.Contains(backupMetrics, "readset_backup_restorable 1")
+	}, time.Minute, 50*time.Millisecond)
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	// These have labels, and appear only with their first event.
@@ -259,7 +266,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	names := regexp.MustCompile(`readset_\w+`).FindAllString(string(rules), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		isExported := regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(storageMetrics + serverMetrics)
+		isExported := regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(storageMetrics + serverMetrics + backupMetrics)
 		require.True(t, isExported || slices.Contains(absentWhenIdle, name), name)
 	}
 }

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -67,12 +70,39 @@ func runContinuously(t *testing.T, client *kvclient.Client, location Location, w
 
 const archiveKey = "a key of sufficient length"
 
+// commitPairs returns a timestamp at or after that of the commit.
 func commitPairs(t *testing.T, client *kvclient.Client, pairs ...kv.Pair) kv.Timestamp {
-	stamp, err := client.GetFreshStamp(DefaultTimeout)
+	getStamp := func() kv.Stamp {
+		stamp, err := client.GetFreshStamp(DefaultTimeout)
+		require.NoError(t, err)
+		return stamp
+	}
+	request := kv.Request{TimeMillis: uint64(time.Now().UnixMilli())}
+	binary.BigEndian.PutUint64(request.Hash[:], getStamp().Timestamp)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // an attempt on a slow machine ends with an unknown outcome
+		_, err := client.Commit(&kv.Transaction{Snapshot: getStamp(), Writes: pairs, Requests: []kv.Request{request}}, DefaultTimeout)
+		require.NoError(t, err)
+	}, time.Minute, time.Millisecond)
+	return getStamp().Timestamp
+}
+
+func TestLogContinuesFromAFullBackupWithoutASegment(t *testing.T) {
+	t.Parallel()
+	source, path, key := startEmptyCluster(t), t.TempDir(), []byte{kv.TablePrefix, 1}
+	runContinuously(t, source, directory(path), func() kv.Timestamp { return 0 })
+	segmentPaths, err := filepath.Glob(filepath.Join(path, "log-*"))
 	require.NoError(t, err)
-	result, err := client.Commit(&kv.Transaction{Snapshot: stamp, Writes: pairs}, DefaultTimeout)
+	for _, segmentPath := range segmentPaths {
+		require.NoError(t, os.Remove(segmentPath))
+	}
+	first := kv.Pair{Key: key, Value: []byte("first")}
+	firstTimestamp := commitPairs(t, source, first)
+	lastTimestamp := commitPairs(t, source, kv.Pair{Key: key, Value: []byte("last")})
+	runContinuously(t, source, directory(path), func() kv.Timestamp { return lastTimestamp })
+	target := startEmptyCluster(t)
+	_, err = Restore(t.Context(), target, directory(path), Options{Time: fmt.Sprint(firstTimestamp)})
 	require.NoError(t, err)
-	return result.Timestamp
+	require.Equal(t, []kv.Pair{first}, readSpan(t, target, kv.Span{Start: key}))
 }
 
 func TestLogKeepsVariablesSecretAndRefusesUndetectableRetries(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -34,18 +35,40 @@ func (w *logWriter) resume(ctx context.Context) error {
 	}
 	last := files.findLastSegment()
 	if last.to == 0 {
-		return w.startLog()
+		return w.restartLog(ctx, 0)
 	}
 	header, _, err := readSegment(ctx, w.location, last)
 	if errors.Is(err, ErrDamaged) {
-		w.Logger.Error("the log cannot continue, so a new log and a full backup start", "error", err)
-		return w.startLog()
+		w.Logger.Error("the log cannot continue, so a new log starts with a full backup", "error", err)
+		return w.restartLog(ctx, last.to)
 	} else if err != nil {
 		return err
 	}
 	w.end, w.lastName = kv.Stamp{Timestamp: header.To, CatalogVersion: header.CatalogVersion}, last.getName()
 	w.logEnd.Store(header.To)
 	w.Logger.Info("continuing the log", "timestamp", header.To)
+	return nil
+}
+
+// restartLog follows a log that cannot continue from end. An earlier run may have stopped between a later full backup and its first segment.
+func (w *logWriter) restartLog(ctx context.Context, end kv.Timestamp) error {
+	files, err := listArchive(ctx, w.location)
+	if err != nil {
+		return err
+	}
+	full := files.findFull(math.MaxInt64)
+	if full <= end {
+		return w.startLog()
+	}
+	manifest, err := readManifest(ctx, getFullLocation(w.location, full))
+	if errors.Is(err, ErrDamaged) {
+		return w.startLog()
+	} else if err != nil {
+		return err
+	}
+	w.end, w.lastName = kv.Stamp{Timestamp: full, CatalogVersion: manifest.CatalogVersion}, ""
+	w.logEnd.Store(full)
+	w.Logger.Info("starting the log at the newest full backup", "timestamp", full)
 	return nil
 }
 
@@ -88,7 +111,7 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 	err = w.copyChanges(ctx, to)
 	if errors.Is(err, kv.ErrSnapshotTooOld) {
 		w.Logger.Error("storage no longer keeps the commits that follow the log. The times from its end to the next full backup cannot be restored", "timestamp", w.end.Timestamp)
-		return w.startLog()
+		return w.restartLog(ctx, w.end.Timestamp)
 	}
 	if err == nil {
 		w.completeTime.Store(&startTime)
