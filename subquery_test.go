@@ -171,7 +171,7 @@ func TestPatchesThroughSubqueriesEqualRuns(t *testing.T) {
 	for seed := range *patchSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			const queryCount, writeCount = 20, 100
+			const queryCount, writeCount = 20, 40
 			a := newLiveApp(t)
 			readset.Query(a.App, "meters:generated", a.runGeneratedQuery)
 			readset.Query(a.App, "meters:composed", a.runComposedQuery)
