@@ -39,7 +39,8 @@ func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
 	if !class.IsNewWork() {
 		return true
 	}
-	return len(p.busy) < maxWorkerCount/2 && p.getWindow(class).hasCapacity(now) && (class != Mutation || p.getUpdateDelay(now) <= maxUpdateDelay)
+	startedCount := int(p.classes[class].runningCount) // each may yet acquire a permit
+	return len(p.busy) < maxWorkerCount/2 && p.getWindow(class).hasCapacity(now, startedCount) && (class != Mutation || p.getUpdateDelay(now) <= maxUpdateDelay)
 }
 
 // chooseJob returns the leaf whose first job may start now, or nil.

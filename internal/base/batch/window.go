@@ -57,9 +57,9 @@ func (w *window) endPermits(period int64, count int) {
 
 func (w *window) getSize() int { return max(minWindowSize, w.endedCount) }
 
-func (w *window) hasCapacity(now time.Duration) bool {
+func (w *window) hasCapacity(now time.Duration, startedCount int) bool {
 	w.advance(now)
-	return w.openCount < w.getSize()
+	return w.openCount+startedCount < w.getSize()
 }
 
 func (p *Pool) getWindow(class Class) *window { return &p.windows[class-Mutation] }

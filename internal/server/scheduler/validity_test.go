@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -83,11 +84,14 @@ func TestCommitOvertakesTheQueriesOfASharedBoundary(t *testing.T) {
 			boards = append(boards, f.subscribe(newRequest("board", fmt.Sprint("k", index))))
 		}
 		sleepFor(time.Until(time.UnixMicro(int64(boundary))) + 2*oracleProbePeriod)
-		require.Len(t, boards[999].events, 1, "the herd has yet to reach the last board")
-		f.write("k999", "claimed")
+		// The boards run in order, but for the first, which may wait for the frontier and then follow the last.
+		index := slices.IndexFunc(boards, func(r *recorder) bool { return len(r.getEvents()) == 1 }) + 300
+		boards[index].requireEvents("")
+		f.write(fmt.Sprint("k", index), "claimed")
 		sleepFor(5 * runTime)
-		require.Equal(t, []string{"", "claimed"}, boards[999].events)
+		boards[index].requireEvents("", "claimed")
+		boards[index-1].requireEvents("")
 		sleepFor(time.Second)
-		require.Len(t, boards[998].events, 2)
+		boards[index-1].requireEvents("", "")
 	})
 }
