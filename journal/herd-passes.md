@@ -37,6 +37,15 @@ code of the app and does not block, so a job of patches needs no caller. Runs ke
 The deltas gain within the noise here, since the old search also skips equal text with vector instructions. In a profile on four cores, that search and the check of the text for control
 characters were 8% of a server.
 
+## Two more cases
+
+Three alternating runs against the previous build then showed that I had moved the problem. Its lock had been an accidental limit: without it, one write kept about 100 threads of three servers busy, and
+bystanders of `single` had 494, 215 and 226 ms instead of 72, 54 and 61. The last delivery was 656, 360 and 329 ms instead of 527, 541 and 496. A write costs this machine 5.6 s of CPU, clients apart, so
+it cannot end in 300 ms and leave idle cores. The patches of a pass therefore start with one job, and add jobs only while they are behind a schedule of 350 ms.
+
+One shared result with 200,000 subscribers collapsed under repeated writes just as different results had: bystanders had 2,753 ms. It is one query, and so no herd of re-runs. A query with very many members now
+has an interval too. It starts at 2,048 members, so that the boards of a busy depot never wait.
+
 ## What did not help
 
 Sorting a pass by caller was to put the pushes of a socket into one write. The benchmark's herd already had 6.8 pushes in a write, since its queries have adjacent ids, and the sort changed nothing.

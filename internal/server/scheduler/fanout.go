@@ -50,6 +50,7 @@ func (s *Scheduler) deliverChunk(q *query, recipients []*Subscription, labeled l
 }
 
 func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
+	s.throttleFanOut(q, len(recipients))
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(recipients)))
 	// The query has its label, so monitorStaleness no longer sees how long it was pending.

@@ -82,7 +82,11 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 			l.scheduleHerd(herdSize, change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
 			continue
 		}
-		for _, id := range l.markedIDs {
+		for position, id := range l.markedIDs {
+			if l.isFanOutThrottled(l.cells.getCell(id)) {
+				l.scheduleHerd(herdSize, change{stamp: stamp, key: l.keys[index]}, l.markedIDs[position:position+1])
+				continue
+			}
 			memory.Prefetch(l.queries[id])
 			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp: stamp, key: l.keys[index]}, class})
 		}

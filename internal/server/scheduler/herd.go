@@ -12,14 +12,15 @@ import (
 const (
 	// scheduleChunkSize is the number of queries that a pass schedules while it holds Scheduler.mutex.
 	scheduleChunkSize = 512
-	// patchBatchSize is the number of queries that one job patches, in about 300 µs.
-	patchBatchSize = 32
 
 	// A herd refreshes a query at most once in intervalPerQuery for each query of the herd, which is about the time of a run and
 	// its push. Repeated writes thus keep about one processor busy, and not all. maxPassInterval leaves over half of staleDelay
 	// to the refreshes. journal/herd-passes.md has the measurements.
 	intervalPerQuery = 100 * time.Microsecond
 	maxPassInterval  = 600 * time.Millisecond
+	// intervalPerMember is the same for the subscribers of one result, from minThrottledMemberCount on.
+	intervalPerMember       = 20 * time.Microsecond
+	minThrottledMemberCount = 2048
 	// lateIntervalDivisor shortens the interval of a query that is still queued from the last pass. Its herd needs the whole
 	// interval for the refreshes, so waiting would add to its delay and leave no processor idle.
 	lateIntervalDivisor = 8
@@ -41,13 +42,14 @@ func (s *Scheduler) scheduleHerd(herdSize int, marked change, ids []uint32) {
 	now := s.host.Now()
 	marked.key = bytes.Clone(marked.key)
 	for _, id := range ids {
-		switch cell := s.cells.getCell(id); {
-		case cell.firstDeferred == nil && cell.nextPassTime <= now:
+		cell := s.cells.getCell(id)
+		switch dueTime := max(cell.nextPassTime, time.Duration(cell.nextFanOutTime.Load())); {
+		case cell.firstDeferred == nil && dueTime <= now:
 			cell.firstDeferred, cell.lastDeferred = &marked, &marked
 			due = append(due, s.queries[id])
 		case cell.firstDeferred == nil:
 			cell.firstDeferred, cell.lastDeferred = &marked, &marked
-			throttled, delay = append(throttled, s.queries[id]), max(delay, cell.nextPassTime-now)
+			throttled, delay = append(throttled, s.queries[id]), max(delay, dueTime-now)
 		case marked.stamp.Timestamp < cell.firstDeferred.stamp.Timestamp:
 			cell.firstDeferred = &marked
 		case marked.stamp.Timestamp > cell.lastDeferred.stamp.Timestamp:
@@ -63,11 +65,27 @@ func (s *Scheduler) scheduleHerd(herdSize int, marked change, ids []uint32) {
 	}
 }
 
+// throttleFanOut delays the next refresh of a query whose result goes to recipientCount members.
+func (s *Scheduler) throttleFanOut(q *query, recipientCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if recipientCount >= minThrottledMemberCount && !q.isRemoved.Load() {
+		q.cell.nextFanOutTime.Store(int64(s.host.Now() + min(time.Duration(recipientCount)*intervalPerMember, maxPassInterval)))
+	}
+}
+
+// isFanOutThrottled reports whether a commit has to wait for the interval of throttleFanOut.
+func (s *Scheduler) isFanOutThrottled(cell *queryCell) bool {
+	nextTime := time.Duration(cell.nextFanOutTime.Load())
+	return nextTime != 0 && nextTime > s.host.Now()
+}
+
 func (p herdPass) run() {
 	const prefetchDistance = 4
 	s, startTime := p.scheduler, p.scheduler.host.Now()
+	patches := &patchQueue{scheduler: s, route: batch.Route{Class: p.class, Cause: &s.patches}, startTime: startTime}
 	for chunk := range slices.Chunk(p.queries, scheduleChunkSize) {
-		patchable := patchBatch(chunk[:0])
+		patchable := chunk[:0]
 		s.mutex.Lock()
 		for index, q := range chunk {
 			memory.Prefetch(chunk[min(index+prefetchDistance, len(chunk)-1)])
@@ -76,13 +94,11 @@ func (p herdPass) run() {
 			}
 		}
 		s.mutex.Unlock()
-		for job := range slices.Chunk(patchable, patchBatchSize) {
-			s.pool.AddTo(batch.Route{Class: p.class, Cause: &s.patches}, job)
-		}
+		patches.addQueries(patchable)
 	}
 }
 
-// scheduleQuery reports whether the caller has to queue q in a patchBatch. It requires Scheduler.mutex.
+// scheduleQuery reports whether the caller has to add q to a patchQueue. It requires Scheduler.mutex.
 func (p herdPass) scheduleQuery(q *query, startTime time.Duration) bool {
 	if q.isRemoved.Load() {
 		return false // its cell may have passed to another query
@@ -113,28 +129,4 @@ func (p herdPass) scheduleQuery(q *query, startTime time.Duration) bool {
 	}
 	q.cell.isPending.Store(true)
 	return q.raiseTarget(last.stamp, p.class, startTime)
-}
-
-// patchBatch is one job for several queued queries, since the pool's lock costs more than a patch when many workers
-// contend for it. A patch runs no code of the app and does not block, so it is charged to no caller.
-type patchBatch []*query
-
-// RunJob implements batch.Job. After a patch has failed, the other queries probably need runs too, and get jobs of their own.
-func (b patchBatch) RunJob(owner *batch.Worker) {
-	s := b[0].scheduler
-	w, isPatching := s.getWorker(owner), true
-	for index, q := range b {
-		if index+1 < len(b) {
-			memory.Prefetch(b[index+1])
-		}
-		if isPatching {
-			isPatching = s.refreshQuery(q, w, false)
-			continue
-		}
-		q.mutex.Lock()
-		if q.state == queued {
-			s.enqueueQuery(q)
-		}
-		q.mutex.Unlock()
-	}
 }

@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,4 +206,77 @@ func TestHerdDoesNotWaitForTheIntervalOfAnother(t *testing.T) {
 			r.requireEvents("", "1")
 		}
 	})
+}
+
+func TestRepeatedWritesReachVeryManyMembersOnceInTheirInterval(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		const interval = minThrottledMemberCount * intervalPerMember
+		var many, few []*recorder
+		for index := range minThrottledMemberCount {
+			many = append(many, f.subscribe(newRequest("get", "a")))
+			if index > 0 {
+				few = append(few, f.subscribe(newRequest("list", "a")))
+			}
+		}
+		for _, value := range []string{"1", "2", "3"} {
+			f.write("a", value)
+		}
+		sleepFor(interval - 1)
+		few[0].requireEvents("", "1", "2", "3")
+		many[0].requireEvents("", "1")
+		sleepFor(1)
+		many[0].requireEvents("", "1", "3")
+	})
+}
+
+// costlySink makes each delivery take 100 µs, once isCostly is set.
+type costlySink struct {
+	recorder
+	isCostly    *atomic.Bool
+	activeCount *atomic.Int32
+}
+
+func (s *costlySink) DeliverResult(result *Result, label kv.Timestamp, timeLeft time.Duration) {
+	if s.isCostly.Load() {
+		s.activeCount.Add(1)
+		defer s.activeCount.Add(-1)
+		time.Sleep(100 * time.Microsecond)
+	}
+	s.recorder.DeliverResult(result, label, timeLeft)
+}
+
+func TestPatchesOfAHerdTakeOnlyTheProcessorsThatTheirPassNeeds(t *testing.T) {
+	t.Parallel()
+	for queryCount, maxProcessorCount := range map[int]int32{1000: 1, 7000: 6} {
+		runFixtureOn(t, 32, func(t *testing.T, f *fixture) {
+			f.program["traced"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				value, err := call.Snapshot.Get([]byte("hot"))
+				call.Recorder.AddRead(1, 0)
+				call.Recorder.Complete()
+				return function.Outcome{Value: value}, err
+			}}
+			f.patchCheckInterval = math.MaxUint64
+			f.write("hot", "same")
+			var isCostly atomic.Bool
+			var activeCount atomic.Int32
+			sinks := make([]costlySink, queryCount)
+			for index := range sinks {
+				sinks[index] = costlySink{recorder{t: t}, &isCostly, &activeCount}
+				_, err := f.Subscribe(newRequest("traced", strconv.Itoa(index)), &sinks[index])
+				require.NoError(t, err)
+			}
+			sleepFor(time.Second)
+			isCostly.Store(true)
+			timestamp := f.write("hot", "same")
+			sleepFor(time.Millisecond) // a run checks the first patch
+			for range patchPassTime/time.Millisecond + 10 {
+				require.LessOrEqual(t, activeCount.Load(), maxProcessorCount)
+				sleepFor(time.Millisecond)
+			}
+			for index := range sinks {
+				require.GreaterOrEqual(t, sinks[index].getLabel(), timestamp)
+			}
+		})
+	}
 }

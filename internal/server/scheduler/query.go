@@ -29,6 +29,8 @@ type queryCell struct {
 	changedKeys atomic.Uint64
 	// isPending is false only if the query is idle and owes its members no label.
 	isPending atomic.Bool
+	// nextFanOutTime, a time.Duration, is the earliest time at which any commit schedules a query with very many members.
+	nextFanOutTime atomic.Int64
 	// The oldest and the newest change that await the pass of a herd, or nil. A query is in one pass at a time, however many
 	// writes and herds mark it. Scheduler.mutex guards both, and nextPassTime.
 	firstDeferred, lastDeferred *change
@@ -49,6 +51,7 @@ func (c *queryCells) resetCell(id uint32) *queryCell {
 	cell.settledLabel.Store(0)
 	cell.changedKeys.Store(0)
 	cell.nextPassTime = 0
+	cell.nextFanOutTime.Store(0)
 	return cell
 }
 

@@ -65,7 +65,7 @@ type Scheduler struct {
 	metrics metrics
 	pool    *batch.Pool
 	// defaultCaller stands for a nil Request.Flow, deliveries is the cause of the jobs that only call sinks, and patches the
-	// cause of each patchBatch.
+	// cause of each patchQueue.
 	defaultCaller, deliveries, patches batch.Flow
 	subqueries                         subqueryTable
 	registrar                          registrar

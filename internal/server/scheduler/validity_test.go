@@ -70,7 +70,7 @@ func TestSharedSubqueryPassesOnlyItsOwnValidityToEachParent(t *testing.T) {
 }
 
 func TestCommitOvertakesTheQueriesOfASharedBoundary(t *testing.T) {
-	runFixtureOn(t, 1, func(t *testing.T, f *fixture) {
+	runFixtureOn(t, 1, func(_ *testing.T, f *fixture) {
 		const runTime = time.Millisecond
 		boundary := f.store.GetNewestStamp().Timestamp + 10*secondMicroseconds
 		f.program["board"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
