@@ -33,6 +33,7 @@ type connection struct {
 	server               server
 	lifetime             context.Context
 	cancel               context.CancelFunc
+	unread               []byte    // of dialedSocket.received; only the reader uses it
 	lastPingTime         time.Time // only the reader uses it
 	isMoving             atomic.Bool
 	maxTargetDelayMillis atomic.Int64 // of the last move line

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -113,13 +111,13 @@ func (c *Client) prepareConnection(ctx context.Context, successor *dialedSocket,
 // runConnection serves one connection, and returns it once it is closed and no longer changes.
 func (c *Client) runConnection(ctx context.Context, dialed *dialedSocket, token string) *connection {
 	current := &connection{
-		client: c, socket: dialed.socket, server: dialed.server, lastPingTime: time.Now(),
+		client: c, socket: dialed.socket, server: dialed.server, unread: dialed.received, lastPingTime: time.Now(),
 		isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()},
 	}
 	current.lifetime, current.cancel = context.WithCancel(ctx)
 	c.setHomeRules(dialed.hello.Homes)
 	c.attachConnection(current, token)
-	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), current), ws.StateClientSide, maxResponseBytes, current)
+	err := protocol.ReadLines(current, ws.StateClientSide, maxResponseBytes, current)
 	c.detachConnection(current, err)
 	return current
 }

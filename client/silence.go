@@ -18,6 +18,11 @@ var errSilent = errors.New("the server sent nothing, and did not answer a ping")
 // server, reports no error by itself. It fails early only if another server answers first. A short fixed timeout would make
 // clients reconnect whenever the whole cluster or their own network is slow.
 func (c *connection) Read(buffer []byte) (count int, err error) {
+	if len(c.unread) > 0 {
+		count = copy(buffer, c.unread)
+		c.unread = c.unread[count:]
+		return count, nil
+	}
 	maxStaleness := c.client.options.MaxStaleness
 	isSilentFor := func(timeout time.Duration) bool {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket

@@ -14,7 +14,11 @@ import (
 var errTokenExpired = function.NewError(errorcode.Unauthenticated, "token has expired")
 
 func hasExpired(principal auth.Principal) bool {
-	return !principal.ExpiresAt.IsZero() && !time.Now().Before(principal.ExpiresAt)
+	return !principal.ExpiresAt.IsZero() && hasExpiredAt(principal, time.Now())
+}
+
+func hasExpiredAt(principal auth.Principal, wallClock time.Time) bool {
+	return !principal.ExpiresAt.IsZero() && !wallClock.Before(principal.ExpiresAt)
 }
 
 // authenticate moves every subscription to the token's identity. A failure closes the connection,

@@ -114,14 +114,14 @@ func (g *Gateway) monitorLiveness() {
 		case <-g.closed:
 			return
 		}
-		now, due := g.getTime(), g.registry.takeUnscheduled()
+		now, wallClock, due := g.getTime(), time.Now(), g.registry.takeUnscheduled()
 		for ; position < int((now-startTime+period/2)/period); position++ {
 			slot := &wheel[(position+1)%len(wheel)]
 			due, *slot = append(due, *slot...), nil
 		}
 		for index, c := range due {
 			memory.Prefetch(due[min(index+livenessPrefetchDistance, len(due)-1)])
-			if remaining, isOpen := c.checkLiveness(now, period); isOpen {
+			if remaining, isOpen := c.checkLiveness(now, period, wallClock); isOpen {
 				slot := &wheel[(position+min(max(int(remaining/period), 1), len(wheel)-1))%len(wheel)]
 				*slot = append(*slot, c)
 			}
@@ -164,7 +164,7 @@ func (c *connection) queueDrain(now time.Duration) {
 }
 
 // checkLiveness sends a heartbeat if one is due within period, and returns the time until the next.
-func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Duration, isOpen bool) {
+func (c *connection) checkLiveness(now, period time.Duration, wallClock time.Time) (remaining time.Duration, isOpen bool) {
 	timeouts := &c.gateway.timeouts
 	readSilence := now - time.Duration(c.lastReadTime.Load())
 	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isEvicting()
@@ -200,7 +200,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 		c.queueControlFrame(ws.NewPingFrame(nil))
 	}
 	switch {
-	case isRefusing || !isOpen || hasExpired(c.principal):
+	case isRefusing || !isOpen || hasExpiredAt(c.principal, wallClock):
 		c.flushAndUnlock()
 	case isHeartbeatDue || isPingDue || urls != nil:
 		c.queueFlushAndUnlock(asHeartbeat)

@@ -204,7 +204,7 @@ func TestIsolatedServerDrainsNoClientWhileTheyFollowMoves(t *testing.T) {
 	socket := s.dial()
 	s.plan.Store(&membership.Plan{IsShedding: true})
 	s.SetIsolated(true)
-	s.registry.listConnections()[0].checkLiveness(s.getTime(), 0)
+	s.registry.listConnections()[0].checkLiveness(s.getTime(), 0, time.Now())
 	socket.send(`{"type":"authenticate","token":""}`)
 	socket.expect(protocol.TypeAuthenticated)
 	s.plan.Store(&membership.Plan{})

@@ -74,9 +74,9 @@ func TestClientThatAcceptsItsBacklogIsNotSilent(t *testing.T) {
 	_, err := io.CopyN(io.Discard, socket.reader, valueBytes)
 	require.NoError(t, err)
 
-	_, isOpen := c.checkLiveness(time.Duration(c.lastReadTime.Load())+time.Hour, 0)
+	_, isOpen := c.checkLiveness(time.Duration(c.lastReadTime.Load())+time.Hour, 0, time.Now())
 	require.True(t, isOpen)
-	_, isOpen = c.checkLiveness(s.getTime()+time.Hour, 0)
+	_, isOpen = c.checkLiveness(s.getTime()+time.Hour, 0, time.Now())
 	require.False(t, isOpen)
 }
 
