@@ -33,6 +33,10 @@ Every 100 ms a process takes the processors that it has used, plus the idle core
 The first version had no other rule. Beside busy compilers a thread gets a third of a core, so the process never looked saturated and would have stayed at one.
 Doubling at any backlog was rejected by argument: near capacity all processes would double, become less efficient, and keep the backlog. So only a process with a backlog and less than 0.7 cores does.
 
+A server that is silent for a second is dialed by all its clients. Handshakes are goroutines outside the pool, and a worker that yields each millisecond waits behind all of them.
+So a long yield lengthens the next turn, and a process with 64 runnable goroutines takes all processors. That was found by argument, after two long runs near capacity had collapsed;
+a pause of 1.3 s at scale 0.04 did not reproduce the collapse, even without these rules.
+
 ## Cost
 
 On cores that other programs saturate, a process with much work gets about one core where it got several. Setting `GOMAXPROCS` turns the policy off. Each change of the count stops the world briefly.

@@ -27,6 +27,8 @@ const (
 	workPerFlush = 8
 	// yieldInterval is how long workers that occupy all processors keep the goroutines that read sockets waiting.
 	yieldInterval = time.Millisecond
+	// maxYieldDelay bounds what a long yield adds to the next yieldInterval. The runtime preempts a worker after as long.
+	maxYieldDelay = 10 * time.Millisecond
 	// maxWorkerCount bounds the jobs in progress, blocked ones included. New work is admitted to half of it.
 	maxWorkerCount = 1 << 14
 	maxIdleCount   = 64
@@ -60,7 +62,7 @@ type Pool struct {
 	jobCount    uint64                  // ever queued
 	expiring    fifo.Queue[expiringJob] // oldest first
 	windows     [newWorkClassCount]window
-	yieldTime   time.Duration // when a worker last yielded, or the pool was idle
+	yieldTime   time.Duration // when the current yieldInterval begins
 	busy        []*Worker
 	idle        []*Worker       // the last is woken first, since its stack is still cached
 	counts      [stateCount]int // of busy workers

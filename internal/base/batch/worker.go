@@ -83,9 +83,11 @@ func (w *Worker) runJobs() {
 			p.yieldTime = host.Forever // so that only this worker yields
 			p.mutex.Unlock()
 			process.Yield()
+			startTime := now
 			now = p.host.Now()
 			p.mutex.Lock()
-			p.yieldTime = now
+			// Behind a burst of goroutines, such as handshakes, a short turn would leave the jobs almost nothing.
+			p.yieldTime = now + min(max(0, now-startTime-yieldInterval), maxYieldDelay)
 		case leaf != nil:
 			if p.tryResume(leaf, now) {
 				continue

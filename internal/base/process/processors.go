@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// operating system shares cores by thread, so the process doubles its processors, for starvedSampleCount samples.
 	starvedCores       = 0.7
 	starvedSampleCount = 30
+	// From maxRunnableCount runnable goroutines on, a process takes all processors for as many samples. Each goroutine gets
+	// the same share, so the few workers that write heartbeats would wait behind thousands of handshakes.
+	maxRunnableCount = 64
 	// BacklogDelay is the wait for a processor that counts as a backlog.
 	BacklogDelay = 10 * time.Millisecond
 )
@@ -59,6 +63,7 @@ type processorSample struct {
 	usedCores     float64 // by this process
 	idleCores     float64 // among the cores that it may use
 	longTaskCount int     // at the end
+	runnableCount int     // of goroutines, at the end
 	hasBacklog    bool
 }
 
@@ -85,7 +90,9 @@ func (p *processorPolicy) chooseCount(sample processorSample) int {
 	}
 	// A task that the operating system has preempted also looks long, but rarely twice in a row.
 	neededCount += min(sample.longTaskCount, p.previous.longTaskCount)
-	if sample.isStarved() && p.previous.isStarved() && p.count < p.maxCount {
+	if sample.runnableCount >= maxRunnableCount && p.previous.runnableCount >= maxRunnableCount {
+		p.minCount, p.holdCount = p.maxCount, starvedSampleCount
+	} else if sample.isStarved() && p.previous.isStarved() && p.count < p.maxCount {
 		p.minCount, p.holdCount = 2*p.count, starvedSampleCount
 	}
 	if p.holdCount == 0 {
@@ -109,17 +116,20 @@ func adjustProcessors() {
 	maxCount := runtime.GOMAXPROCS(0)
 	policy := processorPolicy{maxCount: maxCount, count: maxCount, meanIdleCores: float64(maxCount)}
 	sampleTime, usedTime := time.Now(), GetCPUTime()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for tickTime := range time.Tick(adjustmentInterval) {
 		previousSampleTime, previousUsedTime, previousIdleTime := sampleTime, usedTime, idleTime
 		sampleTime, usedTime = time.Now(), GetCPUTime()
 		if idleTime, err = getIdleTime(); err != nil {
 			idleTime = previousIdleTime // the process is out of file descriptors
 		}
+		metrics.Read(runnable)
 		seconds := sampleTime.Sub(previousSampleTime).Seconds()
 		count := policy.chooseCount(processorSample{
 			usedCores:     (usedTime - previousUsedTime).Seconds() / seconds,
 			idleCores:     min(max((idleTime-previousIdleTime).Seconds()/seconds, 0), float64(runtime.NumCPU())),
 			longTaskCount: int(longTaskCount.Load()),
+			runnableCount: int(runnable[0].Value.Uint64()),
 			hasBacklog:    hasBacklog.Swap(false) || sampleTime.Sub(tickTime) >= BacklogDelay,
 		})
 		policy.maxCount = setProcessorCount(count, policy.maxCount)

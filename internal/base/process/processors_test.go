@@ -49,3 +49,9 @@ func TestStarvedProcessTakesMoreProcessorsForAWhile(t *testing.T) {
 	require.Equal(t, 4, applySamples(policy, starvedSampleCount-1, processorSample{usedCores: 0.8}))
 	require.Equal(t, 1, applySamples(policy, 2*starvedSampleCount, processorSample{usedCores: 0.8}))
 }
+
+func TestBurstOfGoroutinesGetsAllProcessors(t *testing.T) {
+	policy := &processorPolicy{maxCount: 8, count: 1}
+	require.Equal(t, 8, applySamples(policy, 2, processorSample{usedCores: 0.8, runnableCount: 1000}))
+	require.Equal(t, 8, applySamples(policy, starvedSampleCount-1, processorSample{usedCores: 0.8}))
+}
