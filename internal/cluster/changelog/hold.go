@@ -52,6 +52,12 @@ func (h *Hold) Leave(timeout time.Duration) error {
 	if err := h.Protector.SetSnapshotProtection(newProtection(h.position, h.position), timeout); err != nil {
 		return err
 	}
+	return h.Release(timeout)
+}
+
+// Release ends the hold of a reader that cannot resume.
+func (h *Hold) Release(timeout time.Duration) error {
+	h.position = 0
 	return h.Protector.SetSnapshotProtection(&wire.SnapshotProtection{Id: h.ID}, timeout)
 }
 

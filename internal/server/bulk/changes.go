@@ -67,6 +67,7 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 	}
 	failure := function.NewError(errorcode.Unavailable, "the server is stopping")
 	if errors.Is(err, kv.ErrSnapshotTooOld) {
+		_ = stream.hold.Release(storageTimeout) // otherwise it lapses after changelog.MaxLag
 		failure = function.NewError(errorcode.InvalidRequest, "storage no longer keeps all changes after %s; start again from an export", kv.FormatTime(stream.position))
 	} else if err != nil {
 		failure = function.ToStorageError(err)

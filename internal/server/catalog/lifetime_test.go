@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -155,6 +156,21 @@ func TestShorterLifetimeIsBreakingAndCountsItsRows(t *testing.T) {
 	require.NoError(t, c.deploy("1h id", true))
 	c.requireCount(3)
 	c.advanceClock(time.Hour)
+	c.requireCount(0)
+}
+
+func TestRepeatedDeployWaitsForTheShorterLifetime(t *testing.T) {
+	c := startOfferCluster(t, "never")
+	c.mustPutOffers(0, 2500, 3*time.Hour)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := c.Deploy(ctx, []byte("2h"), catalog.DeployOptions{AllowsBreakingChanges: true, Report: func(progress catalog.Progress) {
+		if progress.IsRewrite {
+			cancel()
+		}
+	}})
+	require.ErrorIs(t, err, context.Canceled)
+	require.NoError(t, c.deploy("2h", false))
 	c.requireCount(0)
 }
 

@@ -145,6 +145,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if stored.Target == nil && next.hasSameCode(&stored.Active) {
 		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.isDone = stored.Active.ID, true
+			r.shortensLifetime = stored.StaleExpiries.PrimaryIDs != nil // the deploy that this repeats was interrupted
 		}
 		return err
 	}

@@ -367,3 +367,31 @@ func requireDamageIsNamed(t *testing.T, directory string, end kv.Timestamp) {
 	_, err = runCommand(t, "restore", directory, "--verify-only", "--at", getFrom(path))
 	require.NoError(t, err)
 }
+
+func TestStreamThatIsTooFarBehindFailsAndHoldsNoVersions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{StorageNodeCount: 1, ServerCount: 1, StorageArguments: []string{"--version-retention", "1s"}})
+	url := c.GetURLs()[0]
+	deployModules(t, url, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			export default defineSchema({ notes: defineTable({ id: v.number(), text: v.string() }).primaryKey(["id"]) });`,
+		"notes.ts": `import { mutation } from "readset/server";
+			export const write = mutation(async (ctx) => {
+				if (await ctx.db.get("notes", 1)) await ctx.db.delete("notes", 1);
+				await ctx.db.insert("notes", { id: 1, text: String(Date.now()).repeat(10_000) });
+			});`,
+	})
+	waitUntilCollected := func() string {
+		timestamp := fmt.Sprint(time.Now().UnixMicro())
+		waitUntil(t, "storage has collected the versions of "+timestamp, func() bool {
+			_, err := runCommand(t, "run", "notes:write", "--url", url)
+			require.NoError(t, err)
+			_, err = runCommand(t, "export", "--table", "notes", "--at", timestamp, "--url", url)
+			return err != nil && strings.Contains(err.Error(), "no longer keeps")
+		})
+		return timestamp
+	}
+	_, err := runCommand(t, "changes", "--from", waitUntilCollected(), "--url", url)
+	require.ErrorContains(t, err, "start again from an export")
+	waitUntilCollected()
+}
