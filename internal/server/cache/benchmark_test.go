@@ -120,3 +120,20 @@ func BenchmarkFindSegment(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkFindChangeOfPoints checks 50 keys against the last second of 100,000 writes a second.
+func BenchmarkFindChangeOfPoints(b *testing.B) {
+	c, random := &Cache{}, rand.New(rand.NewPCG(1, 2))
+	formatKey := func() []byte { return fmt.Appendf(nil, "stops/%09d", random.IntN(1e9)) }
+	for index := range kv.Timestamp(100_000) {
+		key := formatKey()
+		c.log.appendWrite(loggedWrite{Pair: kv.Pair{Key: key}, stamp: kv.Stamp{Timestamp: index + 1}}, c.hashKey(key), 0)
+	}
+	for b.Loop() {
+		var readSet ReadSet
+		for range 50 {
+			readSet = readSet.appendSpan(kv.Span{Start: formatKey()})
+		}
+		c.FindChange(readSet, 0)
+	}
+}

@@ -140,23 +140,26 @@ func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp,
 	if len(readSet) == 0 {
 		return kv.Stamp{}, nil
 	}
-	spans := make([]kv.Span, 0, 16)
+	ranges := make([]kv.Span, 0, 16)
+	keepNewest := func(write *loggedWrite) {
+		if write.stamp.Timestamp > stamp.Timestamp {
+			stamp, key = write.stamp, write.Key
+		}
+	}
 	c.mutex.Lock()
 	if c.log.floor.Timestamp > since {
 		stamp = c.log.floor
 	}
 	for span := range readSet.Spans() {
-		if !span.IsPoint() || c.log.mayHaveWrite(c.hashKey(span.Start), since) {
-			spans = append(spans, span)
+		if span.IsPoint() {
+			c.log.visitKeyWrites(span.Start, c.hashKey(span.Start), since, keepNewest)
+		} else {
+			ranges = append(ranges, span)
 		}
 	}
 	view := c.log.getView(since)
 	c.mutex.Unlock()
-	view.visitWrites(kv.NewSpanSet(spans), func(write *loggedWrite) {
-		if write.stamp.Timestamp > stamp.Timestamp {
-			stamp, key = write.stamp, write.Key
-		}
-	})
+	view.visitWrites(kv.NewSpanSet(ranges), keepNewest)
 	return stamp, key
 }
 

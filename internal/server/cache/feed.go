@@ -126,7 +126,7 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	for _, intent := range update.Intents[:min(len(update.Intents), maxLookupCount)] {
 		hash := c.hashKey(intent.Key)
 		memory.Prefetch(c.points.getInitialSlot(hash))
-		memory.Prefetch(&c.log.newestWrites[hash%keyFilterSize])
+		memory.Prefetch(&c.log.chains[hash%chainCount])
 	}
 	for _, intent := range update.Intents {
 		hash, state := c.hashKey(intent.Key), valueSkipped

@@ -138,41 +138,31 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 	return deferred, flights
 }
 
-// installPoints caches entries that were read at timestamp. It requires c.mutex, and may release it meanwhile.
+// installPoints caches entries that were read at timestamp. It requires c.mutex.
 func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usageLevel) {
-	var writtenKeys []kv.Span
-	entries = slices.DeleteFunc(entries, func(e entry) bool {
-		key := e.getKey(0)
-		if c.log.mayHaveWrite(c.hashKey(key), timestamp) {
-			writtenKeys = append(writtenKeys, kv.Span{Start: key})
-			return false
-		}
-		c.installPoint(e, nil, level)
-		return true
-	})
-	writes := c.collectWrites(writtenKeys, timestamp)
+	if c.log.floor.Timestamp > timestamp {
+		return
+	}
 	for _, e := range entries {
-		c.installPoint(e, writes.findWrites(kv.Span{Start: e.getKey(0)}), level)
+		key := e.getKey(0)
+		hash := c.hashKey(key)
+		if existing, old := c.points.findSlot(key, hash); existing != nil && old.isValidAt(timestamp) {
+			continue
+		}
+		// Readers must never see the entry without its logged writes.
+		var writes []*loggedWrite
+		c.log.visitKeyWrites(key, hash, timestamp, func(write *loggedWrite) { writes = append(writes, write) })
+		if len(writes) == 0 {
+			c.points.putEntry(e, hash, level)
+		} else if c.draftFill(e, writes) {
+			c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
+		}
 	}
 	c.enforceMemoryLimit()
 }
 
-// installPoint caches e together with writes, which are all logged writes to its key above its base.
-func (c *Cache) installPoint(e entry, writes sortedWrites, level usageLevel) {
-	key := e.getKey(0)
-	hash := c.hashKey(key)
-	existing, old := c.points.findSlot(key, hash)
-	switch {
-	case c.log.floor.Timestamp > e.getBase() || existing != nil && old.isValidAt(e.getBase()):
-	case len(writes) == 0:
-		c.points.putEntry(e, hash, level)
-	case c.draftFill(e, writes):
-		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
-	}
-}
-
 // draftFill sets c.draft to e with writes, and reports whether the result is small enough to cache.
-func (c *Cache) draftFill(e entry, writes sortedWrites) bool {
+func (c *Cache) draftFill(e entry, writes []*loggedWrite) bool {
 	c.draft.loadEntry(e)
 	writeCount, byteCount := 0, 0
 	for _, write := range writes {
@@ -229,7 +219,7 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 
 // installRange caches e as the content of span. It requires c.mutex, and may release it meanwhile.
 func (c *Cache) installRange(e entry, span kv.Span, level usageLevel) {
-	writes := c.collectWrites([]kv.Span{span}, e.getBase())
+	writes := c.collectWrites(span, e.getBase())
 	if c.log.floor.Timestamp <= e.getBase() && c.draftFill(e, writes) {
 		c.segments.replaceRange(c.mergeEmptyNeighbors(span), &c.draft, level)
 		c.enforceMemoryLimit()

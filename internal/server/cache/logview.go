@@ -8,7 +8,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
-// logView is an immutable part of the commit log, which is searched without Cache.mutex. A search costs in proportion to the
+// logView is an immutable part of the commit log, which is searched for ranges without Cache.mutex. A search costs in proportion to the
 // commits of the whole cluster since its run began, so under the mutex, late runs would make the feed and all other runs later.
 type logView struct {
 	since       kv.Timestamp
@@ -67,29 +67,24 @@ func (v *logView) visitWrites(set kv.SpanSet, visit func(*loggedWrite)) {
 	scanWrites(v.lastWrites[skippedCount:])
 }
 
-// collectWrites returns the logged writes above since to spans, which it reorders. It requires c.mutex, and releases it meanwhile.
+// collectWrites returns the logged writes above since to span. It requires c.mutex, and releases it meanwhile.
 // The result is complete until the caller releases the mutex, unless the floor of the log is above since.
-func (c *Cache) collectWrites(spans []kv.Span, since kv.Timestamp) (found sortedWrites) {
+func (c *Cache) collectWrites(span kv.Span, since kv.Timestamp) (found []*loggedWrite) {
 	view := c.log.getView(since)
-	if len(spans) == 0 || view.first == nil {
+	if view.first == nil {
 		return nil
 	}
 	c.mutex.Unlock()
-	set, addWrite := kv.NewSpanSet(spans), func(write *loggedWrite) { found = append(found, write) }
+	set, addWrite := kv.SpanSet{span}, func(write *loggedWrite) { found = append(found, write) }
 	view.visitWrites(set, addWrite)
 	c.mutex.Lock()
 	view = view.getSuccessor()
 	view.visitWrites(set, addWrite)
-	found.sortByKey()
 	return found
 }
 
 // sortedWrites is ordered by key.
 type sortedWrites []*loggedWrite
-
-func (s sortedWrites) sortByKey() {
-	slices.SortFunc(s, func(a, b *loggedWrite) int { return bytes.Compare(a.Key, b.Key) })
-}
 
 func (s sortedWrites) findWrites(span kv.Span) sortedWrites {
 	start := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Key, span.Start) >= 0 })
@@ -107,7 +102,7 @@ func (c *logChunk) getSorted() sortedWrites {
 		for index := range c.writes {
 			c.sorted[index] = &c.writes[index]
 		}
-		c.sorted.sortByKey()
+		slices.SortFunc(c.sorted, func(a, b *loggedWrite) int { return bytes.Compare(a.Key, b.Key) })
 	})
 	return c.sorted
 }

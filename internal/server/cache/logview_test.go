@@ -60,7 +60,7 @@ func TestCollectWritesIncludesThoseLoggedDuringItsSearch(t *testing.T) {
 		appendWrite(1000)
 	})
 	<-isSorting
-	found := c.collectWrites([]kv.Span{{Start: formatKey(1)}}, maxChunkWriteCount-1)
+	found := c.collectWrites(kv.Span{Start: formatKey(1)}, maxChunkWriteCount-1)
 	c.mutex.Unlock()
 	require.Contains(t, found, &loggedWrite{Pair: kv.Pair{Key: formatKey(1)}, stamp: kv.Stamp{Timestamp: 1000}})
 }

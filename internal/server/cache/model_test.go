@@ -435,11 +435,12 @@ func TestLogMatchesLinearScan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		log := &commitLog{}
+		hashKey := func(key []byte) uint64 { return uint64(key[len(key)-1] % 3) } // with many collisions
 		var writes []loggedWrite
 		for now := time.Duration(0); now < 2*logRetention; now += time.Duration(random.IntN(3000)) * time.Microsecond {
 			timestamp := kv.Timestamp(len(writes) + 1 + random.IntN(100)) // out of order
 			writes = append(writes, loggedWrite{kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, kv.Stamp{Timestamp: timestamp}, valueKnown})
-			log.appendWrite(writes[len(writes)-1], 0, now)
+			log.appendWrite(writes[len(writes)-1], hashKey(writes[len(writes)-1].Key), now)
 			log.discardOldCommits(now)
 			if random.IntN(500) > 0 {
 				continue
@@ -453,7 +454,11 @@ func TestLogMatchesLinearScan(t *testing.T) {
 				}
 			}
 			view := log.getView(since)
-			view.visitWrites(kv.NewSpanSet(spans), func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) })
+			addWrite := func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) }
+			view.visitWrites(spans[:1], addWrite)
+			if key := spans[1].Start; !spans[0].Contains(key) {
+				log.visitKeyWrites(key, hashKey(key), since, addWrite)
+			}
 			slices.Sort(expected)
 			slices.Sort(actual)
 			require.Equal(t, expected, actual)
