@@ -367,3 +367,16 @@ bound for a killed server? If the p99 holds, the same question goes to the whole
 It does not. One run each: the three servers resumed 1,557, 4,788 and 3,546 subscriptions a second with the change, and 1,573, 7,343 and 5,249 without; the last took 25 and 23 s. Processors then waited
 for the one remaining acquisition, or for the mutex of the storage client. The change gave the flights of reads a mutex of their own, and published the log's view atomically; it was dropped. The slowest server had little CPU left
 once it had a third more clients, and used 5.5 of 8 cores. I think that on these machines a sleeping waiter is costly to wake, so that any contended mutex caps the rate. Installing fills and sending reads in batches, on one task, is the next thing to try.
+
+### The whole fleet
+
+60 storage nodes and 12 servers on 1,200 sockets, with server leases. Neither run had a wrong result or a lost commit, and **both collapsed:**
+
+| Run | Claim p50 / p99, ms | Late updates | Refusals | First runs a second |
+|---|---|---|---|---|
+| Default settings | 105 / 647 | 2.0M | 283,726 | 27,800 |
+| `--cache-size 3GiB` and a ramp of 15 s | 65 / 1,843 | 1.2M | 96,453 | 22,100 |
+
+The workload itself has about 3,000 first runs a second. The others are resumes: servers closed 72 to 79 sockets a second, although all were late alike, and each resume made its new server later. I first blamed the cache, which was full
+at its default of 1 GiB; the second run rules that out as the cause. The servers used 2.8 to 4.4 of their 8 cores, and 18% of that [searched the commit log](mass-resume.md#single-keys). Storage took 39 to 42 cores (64 in the third pass), with 319 Raft groups and
+7.5 frames a commit in the second run, resumes included (13).

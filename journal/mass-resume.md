@@ -43,3 +43,8 @@ The same fault at a third of the fleet, one run each, on machines of differing s
 | After | 0.8 s | 10.1 s |
 
 The late pushes are now those of the moved subscriptions, which each server resumes at 4,000 a second.
+
+## Single keys
+
+At the whole fleet's 100,000 writes a second, the search was still 18% of a late server's CPU. The filter that excused a key from it had 65,536 slots, so after a second it excused almost none, and each of a run's 50 keys was
+searched in 200 chunks. Each slot now starts a chain of its writes. `BenchmarkFindChangeOfPoints`, three runs each: 2.3 to 2.7 ms before, 44 to 49 µs after. Ranges are still searched chunk by chunk.
