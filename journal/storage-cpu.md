@@ -33,6 +33,15 @@ A log written with `O_DIRECT` and `O_DSYNC` took 90 to 103 µs for an append, ag
 
 On a server, waits for the storage client's mutex were 1.7% of the profile, so it remains one mutex.
 
+## Request homes by themselves
+
+Three alternating runs at `--rate-factor 6` on a busy machine, with and without the app's `RequestHome` options. With three nodes the gain in CPU is within the spread.
+
+| | Storage CPU a commit, µs | Storage allocations a commit | Frames with a resolve, a commit |
+|---|---|---|---|
+| Without | 269, 331, 300 | 286 to 326 | 0.17 to 0.25 |
+| With | 290, 290, 279 | 226 to 232 | 0.05 |
+
 ## Not tried
 
 - One iterator for all lookups of a batch of prepares.
