@@ -3,13 +3,16 @@
 Each file has one problem, the options with their measurements, and what failed. It describes the code at the time of that decision;
 the [manual](../README.md#documentation) describes the present. [bugs/](bugs/README.md) has a note for each bug.
 
+- [Actions and variables](actions.md)
 - [Admission control on a subscription server](admission-control.md)
 - [Affinity keys](affinity.md)
+- [Aggregate indexes](aggregate-indexes.md)
 - [The alternatives](alternatives.md)
 - [Backup and restore](backup.md)
 - [Baseline](baseline.md)
 - [Batching on a storage node](batching.md)
 - [Bloom filters for point reads](bloom-filters.md)
+- [One change log, for streams and continuous backup](change-log.md)
 - [Long runs under faults](chaos.md)
 - [Checking a real cluster from outside](checker.md)
 - [The round trips of a contended claim](claim-round-trips.md)
@@ -17,6 +20,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The parts of the storage client](client-components.md)
 - [The memory of clients](client-memory.md)
 - [One cluster version](cluster-version.md)
+- [First runs on a cold cache](cold-resumes.md)
 - [The commit path, change by change](commit-path.md)
 - [Commit protocol: what a participant is, and who may abort](commit-protocol.md)
 - [Contended mutations](contended-mutations.md)
@@ -31,9 +35,12 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [One fair queue](fair-queue.md)
 - [A subscription without a first result](first-result-timeout.md)
 - [Scaling out to separate machines](fleet.md)
+- [Freshness as a lease](freshness-lease.md)
 - [Frontiers on the subscription server](frontiers.md)
 - [Function kinds, admin endpoints and catalog keys](function-kinds.md)
+- [Geospatial indexes](geospatial-indexes.md)
 - [Only a deploy changes the Go version](go-deploys.md)
+- [Passes over a herd](herd-passes.md)
 - [Hot writes with different results](hot-writes.md)
 - [The cost of an idle node](idle-cost.md)
 - [Refusing ambiguous files](import.md)
@@ -43,14 +50,17 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The interval index](interval-index.md)
 - [Iterating while writing](iteration.md)
 - [Failed, long and recurring jobs](jobs.md)
+- [Large results on slow links](large-downloads.md)
 - [Large regions](large-regions.md)
 - [Large runs and large bundles](large-runs.md)
 - [Latency and herds after large regions, request homes and patching](latency-and-herd-runs.md)
 - [Telling a torn frame of the write-ahead log from a corrupt one](log-corruption.md)
 - [Queries and groups beside a region without a majority](lost-regions.md)
+- [A server that takes over another's clients](mass-resume.md)
 - [Measuring the commit path without timed batches](measurements.md)
 - [One memory budget for each process](memory-budget.md)
 - [Merging regions](merges.md)
+- [A minimum interval for a subscription](min-interval.md)
 - [Model checking the intent feed](model.md)
 - [The retry loop of mutations as a state machine](mutation-state-machine.md)
 - [The app names the user, and a stored queue has a real lock](named-user-and-locked-queue.md)
@@ -58,25 +68,31 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Detecting an empty or old disk](old-disks.md)
 - [One sync for an append to the log](one-sync.md)
 - [Certificates, alerts and units](operations.md)
+- [The oracle's clock, once rows expire](oracle-clock.md)
 - [Relays between a large cluster and its oracle](oracle-relays.md)
 - [Feedback loops](overload.md)
 - [Patching results](patching.md)
 - [Placement](placement.md)
 - [Settings of a node's process](process-settings.md)
+- [Processors that follow the idle cores](processor-count.md)
 - [Checking the promises of the other interfaces](promise-check.md)
 - [The push path](pushes.md)
 - [The range cache](range-cache.md)
+- [Rate limits, and measuring each function](rate-limits.md)
 - [Replaced tests](replaced-tests.md)
 - [Where the request record lives](request-records.md)
 - [The cost of a re-run](rerun-cost.md)
 - [Scheduling re-runs](rerun-scheduling.md)
 - [Resolved timestamps: rounds on demand, confirmed per pair of nodes](resolved-timestamps.md)
+- [A dropped packet between nodes](retransmission-timeout.md)
 - [Rounds in the gateway](rounds.md)
 - [Row format and the Go function path](rows-and-go-api.md)
 - [One queue for a process's work](run-queue.md)
 - [What counts as a function's running time](running-time.md)
 - [Safety review](safety-review.md)
 - [Online schema changes and scheduled mutations](schema-changes.md)
+- [Search indexes](search-indexes.md)
+- [Failover by server leases](server-leases.md)
 - [Shapes beyond the benchmark](shapes.md)
 - [Leaving a silent server](silent-servers.md)
 - [Bugs found by the simulation](simulation-findings.md)
@@ -85,7 +101,10 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Moving clients off a slow server](slow-servers.md)
 - [What rose in the soak](soak.md)
 - [What a commit costs a storage node](storage-cpu.md)
+- [Stored results, and the previous value](stored-results.md)
 - [Shared subqueries](subqueries.md)
+- [Patches through subqueries](subquery-patches.md)
+- [Time in the read set, and expiry](time-and-expiry.md)
 - [Time zones and locales in TypeScript functions](time-zones.md)
 - [The transport between nodes](transport.md)
 - [The TypeScript client](typescript-client.md)
@@ -93,3 +112,4 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Traces of TypeScript queries](typescript-traces.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)
 - [What cannot be verified is refused](unverifiable-input.md)
+- [Which voters confirm a timestamp](witnesses.md)

@@ -22,6 +22,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A comparison of a negative bigint and a negative float was reversed](bigint-comparison.md)
 - [A function in a block assigned to a later `let`](block-function-before-let.md)
 - [A storage operation that never returned blocked every mutation](blocked-storage-hang.md)
+- [Mutations of a server that reached only one storage node took up to 6 s](bridged-server-waits-for-relay.md)
 - [A busy Go client did not recover from one stall](busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](byte-order-mark-dropped.md)
 - [A mutation made before the first token committed as the next user](cached-mutation-runs-as-next-user.md)
@@ -158,6 +159,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A mutation in a group was answered after 10 s](group-outlasts-deadline.md)
 - [A delay that grew gradually left results current on a quiet socket](growing-delay-not-stale.md)
 - [A leader handed over to a follower that was behind](handover-to-lagging-follower.md)
+- [A leader with a stalled disk handed over to a replica that it had removed](handover-to-removed-replica.md)
 - [`HEAD /v1/subscribe` leaked a subscription](head-subscribe-leak.md)
 - [The header limit was reported in plain text](header-limit-plain-text.md)
 - [`status` was healthy right after a disk was erased](healthy-after-disk-replacement.md)
@@ -276,6 +278,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An optimistic update was applied over its own commit](optimistic-update-shown-twice.md)
 - [Without Web Locks, another tab overtakes a mutation that is only in memory (open)](other-tab-overtakes-unstored-mutation.md)
 - [An outdated result ended `stale` until the next check](outdated-result-ends-stale.md)
+- [An outdated store at a new address leaves a silent node behind](outdated-store-leaves-its-old-address.md)
 - [A token with an `nbf` of 1e19 was accepted](overflowing-not-before.md)
 - [A result that could never fit made its client reconnect without end](oversized-reply-reconnects-forever.md)
 - [`loadMore` in an outage cleared `isStale` and froze optimistic updates](paginated-load-more-state.md)
@@ -385,6 +388,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Clients avoided a healthy server for a minute after an outage of storage](storage-outage-sheds-clients.md)
 - [A damaged store of an earlier release opened unchecked](store-without-inventory.md)
 - [Rows between two stray quotes were dropped](stray-quotes-drop-rows.md)
+- [A sweep missed the last writes of a period](sweep-misses-last-writes-of-a-period.md)
 - [10,000 tables could not be deployed](table-limit-unreachable.md)
 - [An IP address set a file's decimal separator](text-cell-sets-decimal-separator.md)
 - [Behind a throttled link, the stale mark came after 2.1 to 3.1 s](throttled-link-late-stale.md)

@@ -1,6 +1,6 @@
 # A server whose link is slower than the feed does not catch up
 
-**Found by** the study of [a missing first result](../first-result-timeout.md), which left it open.
+**Found by** the investigation of [a missing first result](../first-result-timeout.md), which left it open.
 
 **Cause.** Every server gets the keys of every commit. Only a filtered feed would let it follow on a slower link, and that is a new protocol.
 

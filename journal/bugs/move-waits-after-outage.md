@@ -1,6 +1,6 @@
 # After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)
 
-**Found by** an independent tester of partitions. Release 9c81c87 has it too.
+**Found by** an independent check of partitions. Release 9c81c87 has it too.
 
 **Symptom.** No server reaches a storage majority for 5 s. Then one does, while another stays in the minority. A client of the second
 got a commit of the first after 3.2 to 3.6 s, where 2 s is promised. Its results were marked stale.
@@ -17,7 +17,7 @@ and its earlier samples still counted.
 | Real processes, 3 storage nodes | Before | After |
 |---|---|---|
 | Push after a partition, 4 rounds | 3.1 to 3.4 s | At most 1.23 s |
-| Push after a paused storage node, 4 rounds | Over 2 s in each (the tester's run) | At most 0.53 s |
+| Push after a paused storage node, 4 rounds | Over 2 s in each (the check's run) | At most 0.53 s |
 | Moves of 30 clients on 3 servers during 20 outages of all storage | 19, in 2 outages | 28, in 3 outages |
 | Moves in the 5 s after those outages | 2 | 1 |
 

@@ -1,6 +1,6 @@
 # The only client of an isolated server can stay for seconds if another server is isolated too
 
-**Open. Found by** an independent tester of partitions.
+**Gone with the probes, which server leases replaced. Found by** an independent check of partitions.
 
 **Symptom.** A partition leaves two of three servers with one of three storage nodes. With one TypeScript client on the first server,
 10 of 48 pushes took over 2 s, the longest 6.7 s. With ten clients, or with only one server isolated, 0 of 16 did.

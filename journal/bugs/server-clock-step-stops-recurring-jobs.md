@@ -1,6 +1,6 @@
 # One server's clock stopped a recurring job on all servers
 
-**Found by** an independent tester: after a server's clock was an hour ahead for 3 s, a job with a 1 s interval was due in an hour.
+**Found by** an independent check: after a server's clock was an hour ahead for 3 s, a job with a 1 s interval was due in an hour.
 
 **Cause.** The due times of occurrences and retries came from the clock of one server, and nothing lowered them.
 
