@@ -33,10 +33,10 @@ type connection struct {
 	server               server
 	lifetime             context.Context
 	cancel               context.CancelFunc
-	unread               []byte    // of dialedSocket.received; only the reader uses it
-	lastPingTime         time.Time // only the reader uses it
-	isMoving             atomic.Bool
-	maxTargetDelayMillis atomic.Int64 // of the last move line
+	unread               []byte          // of dialedSocket.received; only the reader uses it
+	lastPingTime         time.Time       // only the reader uses it
+	moveRace             context.Context // ends when the next move may start a race; only the reader uses it
+	maxTargetDelayMillis atomic.Int64    // of the last move line
 	isRefreshing         atomic.Bool
 
 	// Client.mutex guards these fields.

@@ -47,13 +47,15 @@ func (c *connection) scheduleFailback() {
 	})
 }
 
-// startMove looks for a server with a delay of at most maxDelayMillis, or with room if that is 0. It does nothing while an
-// earlier move is in progress.
+// startMove looks for a server with a delay of at most maxDelayMillis, or with room if that is 0. It does nothing while a
+// recent race is in progress. An older race may be waiting for one hanging dial, and so would miss a server that has recovered.
 func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 	c.maxTargetDelayMillis.Store(maxDelayMillis)
-	if c.isMoving.Swap(true) {
+	if c.moveRace != nil && c.moveRace.Err() == nil {
 		return
 	}
+	moveRace, endRace := context.WithTimeout(c.lifetime, c.client.options.MaxStaleness/2)
+	c.moveRace = moveRace
 	isBetter, drainTimeout := hasRoom, hedgeDelay
 	if maxDelayMillis > 0 {
 		isBetter, drainTimeout = func(dialed *dialedSocket) bool { return dialed.hello.DelayMillis <= c.maxTargetDelayMillis.Load() }, 0
@@ -63,7 +65,7 @@ func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 		candidates = slices.DeleteFunc(candidates, func(other server) bool { return other.name == c.server.name })
 	}
 	go func() {
-		defer c.isMoving.Store(false)
+		defer endRace()
 		c.tryMove(candidates, isBetter, ErrMoved, drainTimeout)
 	}()
 }

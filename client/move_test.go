@@ -261,3 +261,22 @@ func TestPausedClientHasNoSocketAndSendsItsRequestsOnceItResumes(t *testing.T) {
 		m.client.Pause()
 	})
 }
+
+func TestMoveDoesNotWaitForAHangingDialOnceAnotherServerHasRecovered(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		m.silenceServers(testURLs[1:2])
+		busy := &m.servers[testURLs[2]].hello
+		busy.DelayMillis = 2000
+		askRepeatedly := func(duration time.Duration) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime) && m.currentURL == testURLs[0]; m.advanceTime(200 * time.Millisecond) {
+				m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
+			}
+		}
+		askRepeatedly(2 * time.Second)
+		require.Empty(t, m.disconnects)
+		busy.DelayMillis = 0
+		askRepeatedly(time.Second)
+		require.Equal(t, testURLs[2], m.currentURL)
+	})
+}

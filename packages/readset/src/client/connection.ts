@@ -60,7 +60,8 @@ interface Attempt {
   lease?: Lease;
   lastKeepaliveMs: number;
   unsentText: string;
-  isMoving: boolean;
+  /** The start of the newest race for a `move` line, while that is in progress. */
+  moveStartMs?: number | undefined;
   /** Of the last `move` line. */
   maxTargetDelayMs?: number | undefined;
 }
@@ -190,7 +191,6 @@ export class Connection {
       token: "",
       unsentText: "",
       lastKeepaliveMs: this.clock.readMs(),
-      isMoving: false,
     };
     this.#attempt = attempt;
     try {
@@ -341,8 +341,10 @@ export class Connection {
 
   async #moveToNextServer(attempt: Attempt, targetUrls: string[] | undefined, maxDelayMs: number | undefined) {
     attempt.maxTargetDelayMs = maxDelayMs;
-    if (attempt.isMoving) return;
-    attempt.isMoving = true;
+    // An older race may be waiting for one hanging dial, and so would miss a server that has recovered.
+    const startMs = this.clock.readMs();
+    if (startMs - (attempt.moveStartMs ?? -Infinity) < this.#dialer.maxStalenessMs / 2) return;
+    attempt.moveStartMs = startMs;
     const isBetter = (dialed: DialedSocket) =>
       attempt.maxTargetDelayMs === undefined
         ? hasRoom(dialed)
@@ -351,7 +353,7 @@ export class Connection {
     // A single URL may be a load balancer.
     const candidates = all.filter(({ name }) => all.length === 1 || name !== this.#server.name);
     await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`);
-    attempt.isMoving = false;
+    if (attempt.moveStartMs === startMs) attempt.moveStartMs = undefined;
   }
 
   /** Without it a restarted server would stay idle, and the next failure would move most clients. */
