@@ -158,11 +158,11 @@ func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
 		getLastKind := m.subscribeWithResult()
 		frame := ws.MustCompileFrame(ws.NewTextFrame([]byte(strings.Repeat(" ", 100))))
-		for index := range 70 {
+		for index := range 35 {
 			for socket := range first.sockets {
 				go func() { _, _ = socket.Write(frame[index : index+1]) }()
 			}
-			m.advanceTime(time.Second / 2)
+			m.advanceTime(time.Second)
 		}
 		require.Equal(m.t, 1+3, first.pingCount)
 		require.Equal(m.t, Stale, getLastKind())
@@ -205,5 +205,15 @@ func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
 		requests := m.servers[testURLs[0]].requests
 		require.Equal(m.t, "new", requests[len(requests)-1].Token)
 		require.LessOrEqual(m.t, int(callCount.Load()), 1+int(lifetime/2/time.Second), "an unchanged token is fetched again once a second")
+	})
+}
+
+func TestClientConnectsAndStaysAtARoundTripOfThreeSeconds(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = 3 * time.Second
+		m.connect(Options{URLs: testURLs})
+		m.advanceTime(time.Minute)
+		require.Equal(t, testURLs[0], m.currentURL)
+		require.Empty(t, m.disconnects)
 	})
 }

@@ -122,3 +122,22 @@ From here on, a push counts until the client holds it, its reconnect included, s
 | 2, `--haproxy roundrobin` | `pause-server` **9.36, 8.87**; `isolate-server` **17.25, 16.84** | 75,320 |
 
 In one run of `hot --preload 1 --results personalized --variants single`, no client moved. The last delivery took 0.85 s, and the bystanders' p99 of 0.63 s missed its bound.
+
+After the fixes to dials and departures, one run each. The machine averaged 22 busy cores in each. With `--regions grown` it has 35 Raft groups instead of 810.
+
+| Flags, wait for the host | `kill-server` | `pause-server` | `isolate-server` | `kill-zone` | `isolate-zone` | Violations |
+|---|---|---|---|---|---|---|
+| None, 27 | **2.02**, 0.85 | **5.93**, 2.28 | **5.19**, 2.72 | 1.96, 0.64 | **10.53, 7.83** | 21,435 |
+| `--regions grown`, 8 | 1.93, 0.79 | **4.45**, 1.44 | **4.59**, 2.24 | **4.42**, 2.68 | **8.70, 8.86** | 18,191 |
+| The same with `--haproxy roundrobin`, 3 | | **3.53**, 2.37 | **5.30, 5.02** | | | 7,406 |
+
+With `--regions grown`, `slow-cpu-server` had **5.03**, 5.73 and `slow-link-server` **4.50**, 3.43, with no violation.
+
+**The bound of 2 s is missed.** After a pause, mutations were answered within 1.44 s, so clients had moved by then; the other three servers needed 3 s more for about 73,000 subscriptions.
+The outage of `isolate-zone` is worse than the 1.3 to 1.7 s above, and its cause was not traced. Reading found one possible cause: a move waited up to 10 s for a dial that hangs, as at a full
+server, after the other candidates had been too busy. A client now starts another race after 1 s. That fix has a test, but no run at this scale. Another candidate is that a server in a minority no longer counts as 10 s late,
+so its clients refuse busy servers for longer. The storage faults of `minority` and `slow-node` were not run at this scale.
+
+At scale 0.01 on 4 cores of a busy machine, one run of `mobile-clients,slow-node` had no violation, and missed two bounds. Mobile clients reconnected 1.09 times an hour, against a bound of 0.5
+and 0.01 before: the price of leaving a silent server within about 2 s instead of 8 s. `slow-link-server` had a push of 2.47 s, and one of 2.22 s after its first late period.
+`slow-link-to-clients` took 2.20 s, and the other nine faults at most 1.71 s.

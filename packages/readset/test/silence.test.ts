@@ -50,6 +50,53 @@ test("known issue, expected to fail: after a silence, a client dials many server
   assert.throws(() => assert.ok(simulation.dialedUrls.length <= 1 + 2));
 });
 
+test("a repeated move line starts a second race only beside one that hangs", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(2));
+  const askToMove = async (durationMs: number) => {
+    simulation.deliverMessage(JSON.stringify({ type: "move", maxDelayMs: 700 }));
+    await simulation.advanceTime(durationMs);
+  };
+  simulation.silentSocketCount = Infinity;
+  for (let count = 0; count < 7; count++) await askToMove(100);
+  assert.equal(simulation.dialedUrls.length, 1 + 2);
+  await askToMove(500);
+  simulation.silentSocketCount = simulation.dialedUrls.length;
+  await askToMove(50);
+  assert.equal(client.getConnectionState().url, listUrls(2)[1]);
+});
+
+test("a move dials three of many servers that take 900 ms", async () => {
+  const { simulation } = await connectInSimulation(listUrls(12));
+  simulation.silentSocketCount = Infinity;
+  simulation.deliverMessage(JSON.stringify({ type: "move", maxDelayMs: 700 }));
+  await simulation.advanceTime(900);
+  assert.equal(simulation.dialedUrls.length, 1 + 3);
+});
+
+test("the silence timeout doubles with each silent connection, until one stays current", async () => {
+  const { simulation } = await connectInSimulation(listUrls(1));
+  /** Silences the connection, and returns the whole seconds until the next dial. The client then moves. */
+  async function measureTimeout(): Promise<number> {
+    const dialCount = (simulation.silentSocketCount = simulation.dialedUrls.length);
+    let elapsedMs = 0;
+    simulation.deliverMessage("");
+    for (; simulation.dialedUrls.length === dialCount; elapsedMs += 100) await simulation.advanceTime(100);
+    await simulation.advanceTime(300);
+    return Math.floor(elapsedMs / 1000);
+  }
+  const timeouts = [await measureTimeout(), await measureTimeout(), await measureTimeout()];
+  await simulation.advanceTime(3000);
+  assert.deepEqual([...timeouts, await measureTimeout()], [1, 2, 4, 1]);
+});
+
+test("a client connects, and stays, at a round trip of 3 s", async () => {
+  const { simulation, client, counts } = await connectInSimulation(listUrls(1));
+  simulation.linkDelayMs = 3000;
+  simulation.disconnectAll();
+  await simulation.advanceTime(60_000);
+  assert.deepEqual([client.getConnectionState().status, counts.request], ["connected", 2]);
+});
+
 test("a dead zone of four minutes does not make Chromium delay the next WebSocket", async () => {
   const { simulation, client } = await connectInSimulation(listUrls(3), true);
   simulation.isOnline = false;

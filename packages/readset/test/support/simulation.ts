@@ -114,7 +114,7 @@ export class Simulation {
 
   /** Passes a message to each open socket at once, also if that is silent. */
   deliverMessage(data: string | ArrayBuffer): void {
-    for (const socket of this.#sockets) if (socket.readyState === ModelSocket.OPEN) socket.onmessage?.({ data });
+    for (const socket of [...this.#sockets]) if (socket.readyState === ModelSocket.OPEN) socket.onmessage?.({ data });
   }
 
   disconnectAll(): void {
