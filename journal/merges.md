@@ -108,6 +108,13 @@ The drain, the directory, the fence and the order of a snapshot and the deletion
 | A node is dead for 10 s, which stops them | 12 s | 0.48 s | 8,744 |
 | Merges | 20 s | 0.08 s | 5 |
 
+That run allowed 256 merges at a time. With five nodes, where most pairs need a move first, that took the cores from the load, whose usual rate is about 200 commits a second. One run each:
+
+| Merges at a time | 20,008 regions to under 200 | Commits a second during the first half |
+|---|---|---|
+| 256 | 47 s | 37 |
+| **64** | 114 s | 104 |
+
 ## Options rejected
 
 - **A quorum of the source, with its log tail inside the merge command.** It merges while a store is down, but a slow replica must then replay a foreign log. Merges are never urgent.

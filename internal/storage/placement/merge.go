@@ -14,8 +14,8 @@ const (
 	DefaultMergeDelay = 5 * time.Minute
 	// A merged region has at most mergedSizeShare of the size at which it splits, so it must grow by half before it splits again.
 	mergedSizeShare = 2.0 / 3
-	// maxMergeCount bounds the merges in progress. Each syncs the engines of its stores.
-	maxMergeCount = 256
+	// maxMergeCount bounds the merges in progress. Each syncs the engines of its stores, and none is urgent.
+	maxMergeCount = 64
 )
 
 // mergeHistory is what the planner remembers of a region for the sake of merges.
