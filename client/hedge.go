@@ -29,6 +29,8 @@ type dialRace struct {
 	acceptsAny bool
 	// mayBeBalanced means that the only candidate may be a load balancer, whose next server may answer better.
 	mayBeBalanced bool
+	// onLastStep, unless it is nil, is called once no step will dial again.
+	onLastStep func()
 }
 
 // hasUntriedServer reports whether a candidate is worth another dial at once, after dialCount.
@@ -88,6 +90,9 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), time.Duration(c.roundTrip.Load()))
 		for range dialCount {
 			dialNext()
+		}
+		if dialCount == 0 && race.onLastStep != nil {
+			race.onLastStep()
 		}
 		stepIndex, nextStep = stepIndex+1, time.After(delay)
 	}

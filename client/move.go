@@ -38,7 +38,7 @@ func (c *connection) scheduleFailback() {
 	}
 	c.failbackTimer = time.AfterFunc(minFailbackDelay+rand.N(maxFailbackDelay-minFailbackDelay), func() {
 		if first := c.client.servers.getFirst(); first.name != c.server.name {
-			c.tryMove([]server{first}, hasRoom, ErrFailback, hedgeDelay)
+			c.tryMove(dialRace{isAcceptable: hasRoom}, []server{first}, ErrFailback, hedgeDelay)
 		}
 		c.client.mutex.Lock()
 		c.failbackTimer = nil
@@ -47,14 +47,14 @@ func (c *connection) scheduleFailback() {
 	})
 }
 
-// startMove looks for a server with a delay of at most maxDelayMillis, or with room if that is 0. It does nothing while a
-// recent race is in progress. An older race may be waiting for one hanging dial, and so would miss a server that has recovered.
+// startMove looks for a server with a delay of at most maxDelayMillis, or with room if that is 0. It does nothing while the
+// last race has steps left. After those it may be waiting for one hanging dial, and so would miss a server that has recovered.
 func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 	c.maxTargetDelayMillis.Store(maxDelayMillis)
 	if c.moveRace != nil && c.moveRace.Err() == nil {
 		return
 	}
-	moveRace, endRace := context.WithTimeout(c.lifetime, c.client.options.MaxStaleness/2)
+	moveRace, endRace := context.WithCancel(c.lifetime)
 	c.moveRace = moveRace
 	isBetter, drainTimeout := hasRoom, hedgeDelay
 	if maxDelayMillis > 0 {
@@ -66,20 +66,18 @@ func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 	}
 	go func() {
 		defer endRace()
-		c.tryMove(candidates, isBetter, ErrMoved, drainTimeout)
+		c.tryMove(dialRace{isAcceptable: isBetter, onLastStep: endRace}, candidates, ErrMoved, drainTimeout)
 	}()
 }
 
-// tryMove ends the connection once it has another, to one of candidates that satisfies isBetter.
-func (c *connection) tryMove(candidates []server, isBetter func(*dialedSocket) bool, cause error, drainTimeout time.Duration) {
+// tryMove ends the connection once it has another, to one of candidates that race accepts.
+func (c *connection) tryMove(race dialRace, candidates []server, cause error, drainTimeout time.Duration) {
 	if _, err := c.client.fetchToken(); err != nil {
 		return // without a token, the client would lose a working connection
 	}
-	hasSingleURL := c.client.servers.hasSingleURL()
-	successor, err := c.client.runRace(c.lifetime, dialRace{
-		listCandidates: func() []server { return candidates }, isAcceptable: isBetter,
-		mayBeBalanced: hasSingleURL, isUrgent: hasSingleURL && c.maxTargetDelayMillis.Load() > 0,
-	})
+	race.listCandidates, race.mayBeBalanced = func() []server { return candidates }, c.client.servers.hasSingleURL()
+	race.isUrgent = race.mayBeBalanced && c.maxTargetDelayMillis.Load() > 0
+	successor, err := c.client.runRace(c.lifetime, race)
 	if err == nil {
 		c.adoptSuccessor(c.lifetime, successor, cause, drainTimeout)
 	}

@@ -135,7 +135,7 @@ With `--regions grown`, `slow-cpu-server` had **5.03**, 5.73 and `slow-link-serv
 
 **The bound of 2 s is missed.** After a pause, mutations were answered within 1.44 s, so clients had moved by then; the other three servers needed 3 s more for about 73,000 subscriptions.
 The outage of `isolate-zone` is worse than the 1.3 to 1.7 s above, and its cause was not traced. Reading found one possible cause: a move waited up to 10 s for a dial that hangs, as at a full
-server, after the other candidates had been too busy. A client now starts another race after 1 s. That fix has a test, but no run at this scale. Another candidate is that a server in a minority no longer counts as 10 s late,
+server, after the other candidates had been too busy. A client now starts another race after the last step of the first. That fix has a test, but no run at this scale. Another candidate is that a server in a minority no longer counts as 10 s late,
 so its clients refuse busy servers for longer. The storage faults of `minority` and `slow-node` were not run at this scale.
 
 At scale 0.01 on 4 cores of a busy machine, one run of `mobile-clients,slow-node` had no violation, and missed two bounds. Mobile clients reconnected 1.09 times an hour, against a bound of 0.5

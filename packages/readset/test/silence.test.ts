@@ -50,19 +50,19 @@ test("known issue, expected to fail: after a silence, a client dials many server
   assert.throws(() => assert.ok(simulation.dialedUrls.length <= 1 + 2));
 });
 
-test("a repeated move line starts a second race only beside one that hangs", async () => {
-  const { simulation, client } = await connectInSimulation(listUrls(2));
-  const askToMove = async (durationMs: number) => {
+test("a repeated move line starts a second race only after the last step of the first", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(3));
+  const askToMove = async () => {
     simulation.deliverMessage(JSON.stringify({ type: "move", maxDelayMs: 700 }));
-    await simulation.advanceTime(durationMs);
+    await simulation.advanceTime(200);
   };
   simulation.silentSocketCount = Infinity;
-  for (let count = 0; count < 7; count++) await askToMove(100);
-  assert.equal(simulation.dialedUrls.length, 1 + 2);
-  await askToMove(500);
+  for (let count = 0; count < 8; count++) await askToMove();
+  await simulation.advanceTime(200); // each step also takes two round trips
+  assert.equal(simulation.dialedUrls.length, 1 + 4);
   simulation.silentSocketCount = simulation.dialedUrls.length;
-  await askToMove(50);
-  assert.equal(client.getConnectionState().url, listUrls(2)[1]);
+  await askToMove();
+  assert.equal(client.getConnectionState().url, listUrls(3)[1]);
 });
 
 test("a move dials three of many servers that take 900 ms", async () => {

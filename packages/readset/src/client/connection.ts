@@ -60,8 +60,8 @@ interface Attempt {
   lease?: Lease;
   lastKeepaliveMs: number;
   unsentText: string;
-  /** The start of the newest race for a `move` line, while that is in progress. */
-  moveStartMs?: number | undefined;
+  /** Identifies the race of a `move` line, while that has steps left. */
+  moveRace?: symbol | undefined;
   /** Of the last `move` line. */
   maxTargetDelayMs?: number | undefined;
 }
@@ -341,10 +341,12 @@ export class Connection {
 
   async #moveToNextServer(attempt: Attempt, targetUrls: string[] | undefined, maxDelayMs: number | undefined) {
     attempt.maxTargetDelayMs = maxDelayMs;
-    // An older race may be waiting for one hanging dial, and so would miss a server that has recovered.
-    const startMs = this.clock.readMs();
-    if (startMs - (attempt.moveStartMs ?? -Infinity) < this.#dialer.maxStalenessMs / 2) return;
-    attempt.moveStartMs = startMs;
+    if (attempt.moveRace) return;
+    // After its last step a race may be waiting for one hanging dial, and so would miss a server that has recovered.
+    const moveRace = (attempt.moveRace = Symbol());
+    const allowNextRace = () => {
+      if (attempt.moveRace === moveRace) attempt.moveRace = undefined;
+    };
     const isBetter = (dialed: DialedSocket) =>
       attempt.maxTargetDelayMs === undefined
         ? hasRoom(dialed)
@@ -352,8 +354,14 @@ export class Connection {
     const all = this.#servers.listCandidates(this.#server, targetUrls);
     // A single URL may be a load balancer.
     const candidates = all.filter(({ name }) => all.length === 1 || name !== this.#server.name);
-    await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`);
-    if (attempt.moveStartMs === startMs) attempt.moveStartMs = undefined;
+    await this.#tryMove(
+      attempt,
+      candidates,
+      isBetter,
+      (url) => `moving to ${url}, as ${this.url} has asked`,
+      allowNextRace,
+    );
+    allowNextRace();
   }
 
   /** Without it a restarted server would stay idle, and the next failure would move most clients. */
@@ -378,6 +386,7 @@ export class Connection {
     candidates: readonly Server[],
     isBetter: (dialed: DialedSocket) => boolean,
     formatReason: (url: string) => string,
+    onLastStep?: () => void,
   ) {
     try {
       if (this.#getToken) await fetchToken(this.#getToken, false, attempt.lifetime.signal);
@@ -386,7 +395,7 @@ export class Connection {
     }
     const mayBeBalanced = this.#servers.hasSingleUrl;
     const isUrgent = mayBeBalanced && attempt.maxTargetDelayMs !== undefined;
-    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, isUrgent };
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, isUrgent, onLastStep };
     const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
     if (!successor || this.#attempt !== attempt) return successor?.close();
     this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);

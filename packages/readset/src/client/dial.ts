@@ -30,6 +30,8 @@ export interface DialRace {
   acceptsAny?: boolean;
   /** The only candidate may be a load balancer, whose next server may answer better. */
   mayBeBalanced?: boolean;
+  /** Called once no step will dial again. */
+  onLastStep?: (() => void) | undefined;
 }
 
 /** Opens the WebSockets of one client. */
@@ -102,6 +104,7 @@ export class Dialer {
       const startStep = (index: number) => {
         if (fallback) return finish();
         const { dialCount, delayMs } = this.getStep(index, race.listCandidates().length, race.isUrgent);
+        if (dialCount === 0) race.onLastStep?.();
         stepTimer = setTimeout(() => startStep(index + 1), delayMs);
         for (let count = 0; count < dialCount; count++) void dialNext();
       };
