@@ -28,7 +28,8 @@ consecutive registrations with the same added spans shared one search.
 
 ## Evidence
 
-Generated parents in both languages are compared with runs that have no trace and share nothing. Each of four deliberate bugs failed the quick version: ignoring a look at a member, ignoring a look at
+Generated parents in both languages are compared with runs that have no trace and share nothing. With 800 seeds, the Go parents were patched 515,650 times and the TypeScript parents
+527,917 times, and no compared result differed. Each of four deliberate bugs failed the quick version: ignoring a look at a member, ignoring a look at
 a `RawResult`, ignoring a change to `null`, and skipping the registration.
 
 ## Cost
