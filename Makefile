@@ -34,7 +34,7 @@ test-part-packages:
 test-part-integration:
 	$(GO_TEST) -skip '^TestRelease$(if $(SKIPPED),|$(SKIPPED))' ./internal/testing/integration/...
 test-part-releases:
-	$(GO_TEST) -run '^TestRelease' ./internal/testing/integration
+	$(GO_TEST) -run '^TestRelease/$(RELEASE)' ./internal/testing/integration
 
 test-quick:
 	go test $$(go list ./... | grep -vE '/internal/(testing/|storage$$|server/(gateway|typescript)$$)|/cmd/|/client$$')
@@ -42,13 +42,14 @@ test-quick:
 # The models and the simulation have no data races to find: they order all their tasks. The skipped tests count
 # allocations, or need much of a timeout for TypeScript, which is about 30 times slower under the detector.
 # SERIAL_JAVASCRIPT are long comparisons that use one VM at a time, on one goroutine; test-go runs them.
+# Of the released data, which is tested serially, only that of the previous release is opened here.
 # Reports go to files, since tests kill the nodes that they start.
 SERIAL_JAVASCRIPT := Match(es)?Node|TestGeneratedPatches|TestBundleStoresALibraryOnce|TestLoopsThatKeepNothing
 test-race: SKIPPED := $(SERIAL_JAVASCRIPT)|DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
 test-race: node_modules/.package-lock.json
 	rm -rf bin/races && mkdir -p bin/races
 	GORACE="log_path=$(CURDIR)/bin/races/report" $(MAKE) -j3 $(GO_TEST_PARTS) \
-		GO_TEST_FLAGS='-race -count 1' SKIPPED='$(SKIPPED)' EXCLUDED='|model|simulation'; \
+		GO_TEST_FLAGS='-race -count 1' SKIPPED='$(SKIPPED)' EXCLUDED='|model|simulation' RELEASE=$(PREVIOUS_RELEASE); \
 		status=$$?; ! grep -rh '' bin/races && exit $$status
 
 test-typescript: node_modules/.package-lock.json
