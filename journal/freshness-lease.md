@@ -35,6 +35,7 @@ With one acknowledgment for each heartbeat, the last row is about 300 packets an
 ## Costs
 
 - The source grew: 811 lines were deleted, among them delay.ts, backlog.go and the recovery batches, and 1,205 were added.
-- Each server asks the oracle 10 times a second instead of 4. A renewal visits each subscription of its connection. Their CPU time was not measured.
+- Each server asks the oracle 10 times a second instead of 4. Its sweeps take 3 µs for each commit of `dispatch`.
+- A renewal visited each subscription of its connection, for 19 µs a commit. It now [skips that](server-profile.md) unless an update is unsent or a sweep holds one.
 - A new client shows the results of an old server as stale.
 - In Go only a label ends `Stale`, so a lapse still costs one `advance` for each subscription.

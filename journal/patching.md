@@ -33,6 +33,7 @@ Its last delivery fell from between 625 and 678 ms to between 303 and 334 ms.
 
 - A `Field` was not accepted as a key, which only the real app showed.
 - An independent test found one query with two answers. `omitzero` on a struct uses reflection, which saw the origin of a traced `Field`. Such tags are now refused, and an untraced origin is not zero either.
+- A function that looks at the changing fields paid for a failed patch before each run. Such a function is now [only probed](server-profile.md).
 
 ## Cost
 
