@@ -37,10 +37,25 @@ A server that is silent for a second is dialed by all its clients. Handshakes ar
 So a long yield lengthens the next turn, and a process with 64 runnable goroutines takes all processors. That was found by argument, after two long runs near capacity had collapsed;
 a pause of 1.3 s at scale 0.04 did not reproduce the collapse, even without these rules.
 
+## On 8 cores
+
+Single runs of 12 s with Go functions on an AMD EPYC machine, two clusters at a time on disjoint cores. Cells are claim p50 / p99 in ms, and busy cores.
+
+| Scale | With the policy | Without |
+|---|---|---|
+| 0.05 | 10 / 47, 5.4 | 12 / 31, 5.3 (`0ccb2b16`, another machine) |
+| 0.1 | 15 / 182, 6.6 | 14 / 51 to 59, 6.8 (`2e2ce55`, another machine) |
+| 0.14 | 24 / 344, 6.9; 17 / 162, 6.7 | 33 / 142, 7.3 |
+| 0.16 | 41 / 356, 7.4 | 82 / 212, 7.3 at scale 0.15 (`0ccb2b16`) |
+
+I expected the saved CPU to lower the p99 too. It lowers the median, but capacity is defined by the p99, so **the policy is off by default**, behind `--adaptive-processors`.
+The cause of the tail is not known. The suspects are a collection on two processors, during which the count cannot rise, and the hub's fan-out on one.
+
 ## Cost
 
-On cores that other programs saturate, a process with much work gets about one core where it got several. Setting `GOMAXPROCS` turns the policy off. Each change of the count stops the world briefly.
+On cores that other programs saturate, a process with much work gets about one core where it got several. Each change of the count stops the world briefly.
 
 ## Headroom
 
 A subscription had 7 to 9 KB of live heap, and the rest of its 27 to 30 KB was the headroom of `GOGC=200`. The headroom is now 75% of the live heap, and at least 384 MiB unless that exceeds 200%.
+At scale 0.1 the servers then took 19 KB for each subscription, and 21 at 0.14. The target is 18 KB.

@@ -27,7 +27,7 @@ TypeScript adds about 150: 35 of them restore the heap, and 12 parse arguments. 
 
 | Change | By itself |
 |---|---|
-| [Processors that follow the idle cores](processor-count.md) | 636 and 672 to 592 and 613, in alternating periods of one run |
+| [Processors that follow the idle cores](processor-count.md), now off by default and on in the profile above | 636 and 672 to 592 and 613, in alternating periods of one run |
 | A renewal skips the visit to each subscription. The scheduler keeps one number for each connection, the last sweep that held any of its subscriptions | `renew` took 19; encoding and renewing fell by 22 |
 | Liveness checks prefetch the next connections, and share one reading of the clock | The check's own time fell from 8.8 to 2.0; the clock took 3.1 |
 | After 64 patches of a function in a row have failed, one in 16 is tried | Failed patches took 17 of 711 with computed queries. Not measured afterwards |

@@ -5,7 +5,7 @@ package process
 
 import "sync"
 
-var tuning sync.Once
+var tuning, adapting sync.Once
 
 // Tune applies the settings, and keeps the process within its memory from then on. Call it before the heap grows.
 // Only the first call has an effect.
@@ -16,6 +16,12 @@ func Tune(memory Memory) {
 			processYielder.Store(y)
 		}
 		go memory.adjustCollector()
-		go adjustProcessors()
 	})
+}
+
+// AdaptProcessors lowers GOMAXPROCS whenever the cores are busy, from then on. Where processes share saturated cores, that saves
+// 7% of the CPU and a third of the median latency. It is off by default because it raises the 99th percentile. Turn it on
+// where throughput matters more than that. See journal/processor-count.md.
+func AdaptProcessors() {
+	adapting.Do(func() { go adjustProcessors() })
 }
