@@ -48,3 +48,15 @@ Of the removal, Pebble's flushes and compactions take two thirds, the scan a fif
 
 - Range deletions would save the tombstones, but not the compactions, since each truck's expired rows lie between live rows. A sweep also reads off the actor, so a range could cover a later write.
 - A compaction filter would make removal almost free. Pebble has none.
+
+## Soaks
+
+Both ran at scale 0.01 with few sockets, on 4 cores that other tests shared.
+
+| Lifetime, retention | Result |
+|---|---|
+| 5 min, 5 min, for 40 min | No violation in 1.9 million results. After minute 20, memory rose by under 2%. **Two bounds were missed:** delivery p99 rose by 65% along with the generator's lag, and the disk by 12% |
+| 1 min, 1 min, for 24 min | From minute 6 on, the rows of one node took 28 to 52 MB with no trend, while it removed 567,000 versions |
+
+The first says little about the disk. From minute 28 on, a stream that had been refused as too old held all versions. That was a bug, and such a stream now releases its hold.
+The target of a flat soak with a lifetime of 5 minutes is therefore not shown.
