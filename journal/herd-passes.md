@@ -46,6 +46,10 @@ it cannot end in 300 ms and leave idle cores. The patches of a pass therefore st
 One shared result with 200,000 subscribers collapsed under repeated writes just as different results had: bystanders had 2,753 ms. It is one query, and so no herd of re-runs. A query with very many members now
 has an interval too. It starts at 2,048 members, so that the boards of a busy depot never wait.
 
+With both changes, `single` took 811, 374 and 367 ms with bystanders at 291, 96 and 29, and `repeated` had bystanders at 195, 32 and 22. The shared result's bystanders had 59 and 90 ms under repeated writes.
+The first run on a fresh machine was the worst in each of three series; this time its cores waited 28 s for the host. The build before all changes met the bound in the three alternating runs above, with 57 to 60 ms
+under repeated writes, so its collapse is occasional.
+
 ## What did not help
 
 Sorting a pass by caller was to put the pushes of a socket into one write. The benchmark's herd already had 6.8 pushes in a write, since its queries have adjacent ids, and the sort changed nothing.
