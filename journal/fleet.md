@@ -380,3 +380,7 @@ once it had a third more clients, and used 5.5 of 8 cores. I think that on these
 The workload itself has about 3,000 first runs a second. The others are resumes: servers closed 72 to 79 sockets a second, although all were late alike, and each resume made its new server later. I first blamed the cache, which was full
 at its default of 1 GiB; the second run rules that out as the cause. The servers used 2.8 to 4.4 of their 8 cores, and 18% of that [searched the commit log](mass-resume.md#single-keys). Storage took 39 to 42 cores (64 in the third pass), with 319 Raft groups and
 7.5 frames a commit in the second run, resumes included (13).
+
+Seven servers had asked for 861 moves among 1,200 sockets. A busy server moved clients to any server with a delay of at most 400 ms, and a server's backlog of resumes counts as at most 400 ms, so a target qualified however overloaded it was.
+
+**Sixth question.** Does the fleet hold if a busy server needs a target below 200 ms, and with the cheaper search of the log?

@@ -17,6 +17,8 @@ const (
 	MaxDelay = 10 * time.Second
 	// maxLoadDelay caps Sample.LoadDelay, so that a busy server still takes the clients of one that has failed.
 	maxLoadDelay = 400 * time.Millisecond
+	// maxSpareDelay is the highest delay of a server with spare capacity. It is below maxLoadDelay, which a server with a backlog reports.
+	maxSpareDelay = maxLoadDelay / 2
 	// creditPerDeparture is how many more clients a server may ask to move for each that has left.
 	creditPerDeparture = 32
 	// A server turns new clients away above fullFactor times the mean number of connections, and moves clients above
@@ -96,8 +98,8 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	if delay < LateDelay {
 		b.timelyTime = now
 	} else {
-		// A server that is busy moves clients only to one that is not late. In an overload of all, each move would add to it.
-		plan.MaxTargetDelay = min(delay/2, max(maxLoadDelay, storageDelay/2))
+		// A server that is busy moves clients only to one with spare capacity. In an overload of all, each move would add to it.
+		plan.MaxTargetDelay = min(delay/2, max(maxSpareDelay, storageDelay/2))
 		targets = view.ListAvailable(plan.MaxTargetDelay)
 		if len(targets) == 0 && now-view.ReadTime > leaseDuration { // the others may have recovered since
 			targets = view.Leases

@@ -56,12 +56,13 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 		sample Sample
 		view   View
 	}{
-		"load":             {Sample{LoadDelay: time.Minute, ConnectionCount: 100}, View{Leases: []Lease{{}}}},
-		"all are busy":     {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: 600}}}},
-		"no peer":          {late, View{}},
-		"late peer":        {late, View{Leases: []Lease{{DelayMillis: 1001}}}},
-		"unavailable peer": {late, View{Leases: []Lease{{IsUnavailable: true}}}},
-		"expired lease":    {late, View{Leases: []Lease{{}}, Timestamp: 4e6}},
+		"load":               {Sample{LoadDelay: time.Minute, ConnectionCount: 100}, View{Leases: []Lease{{}}}},
+		"all are busy":       {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: 600}}}},
+		"peer has a backlog": {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: maxLoadDelay.Milliseconds()}}}},
+		"no peer":            {late, View{}},
+		"late peer":          {late, View{Leases: []Lease{{DelayMillis: 1001}}}},
+		"unavailable peer":   {late, View{Leases: []Lease{{IsUnavailable: true}}}},
+		"expired lease":      {late, View{Leases: []Lease{{}}, Timestamp: 4e6}},
 	} {
 		test.view.ReadTime = 1
 		askedCount, _ := runBalancer(new(Balancer), time.Minute, &test.view, true, func(time.Duration) Sample { return test.sample })
