@@ -323,8 +323,10 @@ func (s *Server) measureDelays() gateway.Delays {
 		return gateway.Delays{Feed: membership.MaxDelay}
 	}
 	delays := s.scheduler.GetDelays()
+	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
 	return gateway.Delays{
 		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, s.pool.GetAdmission().Delay, delays.Resume),
+		IsInMinority: isRemote && store.IsInMinority(),
 	}
 }
 

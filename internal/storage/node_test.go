@@ -243,3 +243,14 @@ func TestRequestsAreAcceptedAfterAllClocksRanAhead(t *testing.T) {
 		require.Equal(t, "after", c.read("a"))
 	})
 }
+
+func TestClientKnowsWhenItIsInAMinority(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.write("v", "a")
+		for nodeIndex, expected := range []bool{false, true} {
+			c.nodes[nodeIndex].Kill()
+			c.sleep(2 * time.Second)
+			require.Equal(t, expected, c.client.IsInMinority(), "%d nodes are down", nodeIndex+1)
+		}
+	})
+}

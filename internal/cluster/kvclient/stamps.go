@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,4 +59,11 @@ func (s *stampSource) observeStamp(stamp kv.Stamp) {
 	if stamp.Timestamp > s.newestStamp.Load().Timestamp {
 		s.newestStamp.Store(new(stamp))
 	}
+}
+
+// IsInMinority reports whether the client cannot reach a majority of the system region's voters.
+func (s *stampSource) IsInMinority() bool {
+	voters := s.oracle.GetVoterAddresses()
+	voterCount := len(voters)
+	return voterCount > 0 && 2*len(slices.DeleteFunc(voters, s.mesh.IsReachable)) >= voterCount
 }

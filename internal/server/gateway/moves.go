@@ -18,6 +18,8 @@ type Delays struct {
 	Feed, Pool time.Duration
 	// Load is membership.Sample.LoadDelay.
 	Load time.Duration
+	// IsInMinority is membership.Sample.IsInMinority.
+	IsInMinority bool
 }
 
 // monitorDelays measures how late this server is, and carries out the plans of its balancer.
@@ -29,7 +31,7 @@ func (g *Gateway) monitorDelays() {
 		linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers())
 		sample := membership.Sample{
 			Delay: max(delays.Feed+delays.Pool, linkDelay), BusyDelay: max(delays.Pool, linkDelay),
-			LoadDelay: delays.Load, ConnectionCount: g.CountConnections(),
+			LoadDelay: delays.Load, ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority,
 		}
 		pings.add(g.pingClient(now))
 		plan := g.balancer.Plan(now, sample, view)

@@ -138,6 +138,14 @@ func TestLateServerLosesItsClientsOnlyOnceAnotherIsBetter(t *testing.T) {
 	}
 }
 
+func TestServerInAMinorityIsLateAlthoughItsFeedIsCurrent(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.config.MeasureDelays = func() Delays { return Delays{IsInMinority: true} }
+		g.config.GetView = func() *membership.View { return &membership.View{} }
+	})
+	waitUntil(t, func() bool { return s.plan.Load().Delay >= membership.LateDelay })
+}
+
 func TestMoveAndDrainNameTheAvailableServers(t *testing.T) {
 	s, delay := startLateServer(t, newStore(), membership.Lease{URL: "http://a"}, membership.Lease{URL: "http://b", IsUnavailable: true})
 	moved, drained := s.dial(), s.dial()

@@ -19,6 +19,10 @@ const (
 	maxLoadDelay = 400 * time.Millisecond
 	// maxSpareDelay is the highest delay of a server with spare capacity. It is below maxLoadDelay, which a server with a backlog reports.
 	maxSpareDelay = maxLoadDelay / 2
+	// A server in a minority adds minorityDelayFactor times the duration of that state to its delay, up to maxMinorityDelay. Its
+	// feed will stop, but a deposed oracle in its zone keeps it current for 0.4 s. A step would move clients at the start of an outage
+	// of all storage, which servers detect up to 100 ms apart. See journal/bugs/isolated-zone-moves-late.md.
+	minorityDelayFactor, maxMinorityDelay = 3, 2 * LateDelay
 	// creditPerDeparture is how many more clients a server may ask to move for each that has left.
 	creditPerDeparture = 32
 	// A server turns new clients away above fullFactor times the mean number of connections, and moves clients above
@@ -37,6 +41,8 @@ type Sample struct {
 	// away, and moves none.
 	LoadDelay       time.Duration
 	ConnectionCount int
+	// IsInMinority means that the server reaches no majority of the oracle's voters.
+	IsInMinority bool
 }
 
 // Plan is what a server does until its next Sample.
@@ -67,6 +73,7 @@ type Balancer struct {
 	peakDelay                  time.Duration // since the last StartLease
 	sampleTime                 time.Duration
 	timelyTime                 time.Duration // when the delay was last below LateDelay
+	minorityTime               time.Duration // of the first of the current samples in a minority, or 0
 	impairedUntil, outageUntil time.Duration
 }
 
@@ -79,7 +86,7 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	if now-b.departureTime > renewalInterval {
 		b.credit = 0
 	}
-	delay := min(sample.Delay, MaxDelay)
+	delay := min(sample.Delay+b.measureMinorityDelay(now, sample.IsInMinority), MaxDelay)
 	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
 	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
 	// The feed of a busy server is about as late as its pool, so that much of delay is not due to storage.
@@ -119,6 +126,15 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), sampleCount+b.credit), ListURLs(targets)
 	b.credit -= max(0, plan.MoveCount-sampleCount)
 	return plan
+}
+
+func (b *Balancer) measureMinorityDelay(now time.Duration, isInMinority bool) time.Duration {
+	if !isInMinority {
+		b.minorityTime = 0
+		return 0
+	}
+	b.minorityTime = cmp.Or(b.minorityTime, now)
+	return min(minorityDelayFactor*(now-b.minorityTime), maxMinorityDelay)
 }
 
 // getMeanCount includes only the servers that clients can choose by their URL.

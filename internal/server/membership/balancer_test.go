@@ -39,6 +39,36 @@ func TestServerThatIsCutOffMovesAllClientsWithinASecond(t *testing.T) {
 	require.False(t, b.IsImpaired(2*leaseRetention))
 }
 
+func TestServerOfAnIsolatedZoneMovesAllClientsBeforeItsFeedIsLate(t *testing.T) {
+	const detectionTime, feedStopTime = 300 * time.Millisecond, 400 * time.Millisecond
+	getSample := func(elapsed time.Duration) Sample {
+		return Sample{Delay: max(0, elapsed-feedStopTime), IsInMinority: elapsed >= detectionTime, ConnectionCount: 30_000}
+	}
+	_, remainingCount := runBalancer(new(Balancer), feedStopTime+LateDelay, &View{Leases: []Lease{{}}}, true, getSample)
+	require.Zero(t, remainingCount)
+}
+
+func TestServersThatDetectAnOutageOfAllStorageAtDifferentTimesAreNoTargetsForEachOther(t *testing.T) {
+	const startTime, endTime, skew = 300 * time.Millisecond, 2 * time.Second, 100 * time.Millisecond
+	var first, second Balancer
+	view := &View{Leases: []Lease{{}}}
+	for now := SampleInterval; now <= endTime+time.Second; now += SampleInterval {
+		firstPlan := first.Plan(now, Sample{Delay: now, IsInMinority: now >= startTime && now < endTime}, view)
+		secondPlan := second.Plan(now, Sample{Delay: now, IsInMinority: now >= startTime+skew && now < endTime+skew}, view)
+		require.Less(t, firstPlan.MaxTargetDelay, secondPlan.Delay, "at %v", now)
+		require.Less(t, secondPlan.MaxTargetDelay, firstPlan.Delay, "at %v", now)
+	}
+}
+
+func TestMinorityDelayStartsFromZeroEachTime(t *testing.T) {
+	var b Balancer
+	for _, startTime := range []time.Duration{time.Minute, time.Hour} {
+		require.Zero(t, b.Plan(startTime, Sample{IsInMinority: true}, &View{}).Delay)
+		require.Equal(t, maxMinorityDelay, b.Plan(startTime+time.Second, Sample{IsInMinority: true}, &View{}).Delay)
+		require.Zero(t, b.Plan(startTime+2*time.Second, Sample{}, &View{}).Delay)
+	}
+}
+
 func TestOutageOfAllStorageCostsOneDialPerSampleAndLeavesNoTrace(t *testing.T) {
 	var b Balancer
 	view := &View{Leases: []Lease{{}}}
