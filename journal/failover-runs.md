@@ -134,7 +134,7 @@ After the fixes to dials and departures, one run each. The machine averaged 22 b
 With `--regions grown`, `slow-cpu-server` had **5.03**, 5.73 and `slow-link-server` **4.50**, 3.43, with no violation.
 
 **The bound of 2 s is missed.** After a pause, mutations were answered within 1.44 s, so clients had moved by then; the other three servers needed 3 s more for about 73,000 subscriptions.
-The outage of `isolate-zone` is worse than the 1.3 to 1.7 s above, and its cause was not traced. Reading found one possible cause: a move waited up to 10 s for a dial that hangs, as at a full
+The outage of `isolate-zone` is worse than the 1.3 to 1.7 s above. bugs/isolated-zone-moves-late.md has the cause that was traced later, and its fix. Reading found another possible cause: a move waited up to 10 s for a dial that hangs, as at a full
 server, after the other candidates had been too busy. A client now starts another race after the last step of the first. That fix has a test, but no run at this scale. Another candidate is that a server in a minority no longer counts as 10 s late,
 so its clients refuse busy servers for longer. The storage faults of `minority` and `slow-node` were not run at this scale.
 
