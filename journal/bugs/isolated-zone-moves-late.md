@@ -17,11 +17,14 @@ A cell has the mutation outage and the worst push of each run, in seconds. The f
 
 | Scale | Before | After |
 |---|---|---|
-| 0.06 | 3.06, 3.74 | 1.80, 2.59 |
-| 0.1 | 13.02, 12.77 | 4.54, 6.84 |
+| 0.06 | 3.06, 3.74; 5.34, 7.47; 3.73, 4.95 | 1.80, 2.59; 2.01, 2.64; **63.86, 62.20** |
+| 0.1 | 13.02, 12.77; **37.48, 34.49** | 4.54, 6.84; **43.39, 39.51** |
 
 **Open.**
-- Pushes still miss 2 s, and at scale 0.1 on these cores the outage misses 3 s. There the last client left after 3.4 s, and resumes waited up to 4 s. No run had 32 cores.
+- The three runs in bold collapsed, with and without the fix, and were not traced. The load average of the 32-core machine was 89 to 184 after them, and the generator lagged by 3.4 to 6.3 s.
+  The run of 63.86 s had a delivery p99 under 90 ms in the seconds before the fault, so other work may not be the whole cause. Its clients reconnected twice as often as in the other runs.
+  Every violation was a late update. In the run of 43.39 s, one update was over 4 s late with no notice of staleness.
+- Pushes still miss 2 s, and at scale 0.1 on these cores the outage misses 3 s. In the run of 4.54 s the last client left after 3.4 s, and resumes waited up to 4 s. No run had 32 cores.
 - In the run of 13 s, all clients had left after 5.4 s, and 11,606 mutations were refused. That part was not traced.
 - With 4 servers, a third of the clients first dial the zone's other server, which the frozen view still lists.
 
