@@ -81,3 +81,9 @@ groups instead of one log. It also commits all checkpoints of a round as one tra
 docs/alternatives.md has the runs at `b6ec3a1`. A first attempt at scale 0.1, at `6f0807c`, gave readset 42,400, 45,600 and 46,400 subscriptions per core, and PostgreSQL 26,500,
 31,400 and 32,600. It does not count. readset's p99 was 99, 188 and 113 ms (batching.md has the cause), and I had passed `--sample` to PostgreSQL too, which found 25 to 83 of its
 inexact labels per run.
+
+## After patching and large regions
+
+docs/alternatives.md has the runs. In the same series `d8c76a2` had a claim p50 / p99 of 32 / 96 ms at scale 0.09, so the capacity rose by about a third.
+The service's other runs were 17 / 105 ms at 0.1 with intervals of 10 and 2 ms, and on another machine 16 / 81 ms at the same settings and 12 / 32 ms at 0.05, where `0ccb2b16` had 12 / 31 ms.
+One run at 0.11 on a disturbed host, whose intervals changed every 6 s, had a p99 of 131 ms or more and 653 violations. Their kind was not recorded.
