@@ -63,3 +63,17 @@ expected the retry to be harmless because it is rare. A requester now times its 
 otherwise raises the timeout. The same run then carried 169,691.
 
 The oracle also kept the first address of a waiting participant, so a grant would have gone to a dead relay once more. It now keeps the last.
+
+## Frames that share their chunk
+
+A profile showed what was saturated. A frame that spanned chunks of 64 KiB was copied for each follower, under the lock and on the task that also sends grants: 20% of the oracle's time, and an intent relay used 0.91 cores. A chunk is now up to
+1 MiB, and a frame is a slice of one chunk. In thousands of commits/s:
+
+| Machine | Offered | Before | After |
+|---|---|---|---|
+| Busy with other work, one run, this change alone | 800 | 394 | 576 |
+| A host that took about 12 of the 32 cores, three runs | 600 | 215, 45, 47 | 308, 180, 322 |
+| The same | 1,200 | 256, 57, 165 | 108, 400, 328 |
+| The same, one relay killed | 1,200 | 147, 70, 224 | 137, 464, 408 |
+
+The last three rows compare builds with other changes too. No run had a violation. Before, servers fell off the log in all nine of those runs, and afterwards in two. There is no run on a quiet machine yet, so 500,000 is not shown reliably.
