@@ -104,7 +104,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 				nextStep = time.After(measureOwnDelay())
 				continue
 			}
-			winner = fallback
+			winner, fallback = fallback, nil
 			if winner == nil {
 				startStep()
 			}

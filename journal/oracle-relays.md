@@ -75,5 +75,6 @@ A profile showed what was saturated. A frame that spanned chunks of 64 KiB was c
 | A host that took about 12 of the 32 cores, three runs | 600 | 215, 45, 47 | 308, 180, 322 |
 | The same | 1,200 | 256, 57, 165 | 108, 400, 328 |
 | The same, one relay killed | 1,200 | 147, 70, 224 | 137, 464, 408 |
+| A quiet host, three runs | 800 | 408, 438, 465 | 658, 702, 692 |
 
-The last three rows compare builds with other changes too. No run had a violation. Before, servers fell off the log in all nine of those runs, and afterwards in two. There is no run on a quiet machine yet, so 500,000 is not shown reliably.
+The last four rows compare builds with other changes too. No run had a violation. On the slow host, servers fell off the log in all nine runs before, and in two afterwards; on the quiet host in two, and in none.

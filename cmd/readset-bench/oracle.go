@@ -53,7 +53,7 @@ func newOracleCommand() *cobra.Command {
 	flags.IntVar(&options.ServerCount, "servers", 120, "emulated subscription servers, which follow the intents")
 	flags.IntVar(&options.RelayCount, "relays", 24, "real storage nodes that act as relays, besides the oracle and its two witnesses")
 	flags.IntVar(&options.ParticipantCount, "participants", 1, "regions of each commit")
-	flags.IntVar(&options.OfferedCommitsPerSecond, "rate", 500_000, "offered commits per second; at most those of 50 ms are pending")
+	flags.IntVar(&options.OfferedCommitsPerSecond, "rate", 800_000, "offered commits per second; at most those of 50 ms are pending")
 	flags.BoolVar(&options.KillsRelay, "kill-relay", false, "kill one relay at the start of the measured time")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write the profiles of the oracle and the relays to this directory")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "traffic before measuring")

@@ -303,6 +303,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Compilation took quadratic time](quadratic-compilation.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](race-detector-crashes-on-due-timers.md)
+- [The Go client closed the connection that it had chosen](race-discards-its-fallback.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](range-until-now-starves.md)
 - [The client never connected in React Native](react-native-globals.md)
 - [A readiness check delayed the exit of a stopped server](readiness-check-delays-exit.md)
