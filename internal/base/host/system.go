@@ -57,6 +57,9 @@ func (s *channelSignal) Wait(timeout time.Duration) bool {
 		return true
 	default:
 	}
+	if timeout <= 0 { // see AfterFunc for why no timer may be due at once
+		return false
+	}
 	if s.timer == nil {
 		s.timer = time.NewTimer(timeout)
 	} else {

@@ -245,6 +245,9 @@ func (r *record) activateTarget() record {
 }
 
 func sleep(ctx context.Context, delay time.Duration) error {
+	if delay <= 0 { // under synctest, two timers that are due at once crash the race detector of Go 1.26
+		return ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(delay):
