@@ -101,6 +101,9 @@ func (c *offerCluster) deploy(bundle string, allowsBreakingChanges bool) error {
 
 func (c *offerCluster) advanceClock(duration time.Duration) { c.clock.offset.Add(int64(duration)) }
 
+// maxPutRowCount keeps a mutation within its time limit under the race detector.
+const maxPutRowCount = 250
+
 // putOffers writes count rows from firstID on, and returns the number of rows that the mutation then sees.
 func (c *offerCluster) putOffers(firstID, firstCode, count int, age time.Duration) (string, error) {
 	rows, sentAt := make([]string, count), c.clock.WallClock().Add(-age).UnixMilli()
@@ -111,8 +114,12 @@ func (c *offerCluster) putOffers(firstID, firstCode, count int, age time.Duratio
 }
 
 func (c *offerCluster) mustPutOffers(firstID, count int, age time.Duration) string {
-	result, err := c.putOffers(firstID, firstID, count, age)
-	require.NoError(c.T, err)
+	var result string
+	for offset := 0; offset < count; offset += maxPutRowCount {
+		var err error
+		result, err = c.putOffers(firstID+offset, firstID+offset, min(maxPutRowCount, count-offset), age)
+		require.NoError(c.T, err)
+	}
 	return result
 }
 
@@ -202,7 +209,9 @@ func TestRefusedLongerLifetimeIsUndone(t *testing.T) {
 	for id := range rows {
 		rows[id] = fmt.Sprintf(`{"id":%d,"code":%d,"tags":["a"],"sentAt":%d}`, id, id, sentAt-int64(1+id))
 	}
-	c.MustCall(t, "offers:put", `{"Rows":[`+strings.Join(rows, ",")+`]}`)
+	for offset := 0; offset < len(rows); offset += maxPutRowCount {
+		c.MustCall(t, "offers:put", `{"Rows":[`+strings.Join(rows[offset:offset+maxPutRowCount], ",")+`]}`)
+	}
 	c.MustCall(t, "offers:put", fmt.Sprintf(`{"Rows":[{"id":5000,"code":-1,"tags":["a"],"sentAt":%d},{"id":5001,"code":-2,"tags":["a"],"sentAt":%[1]d}]}`, sentAt))
 	require.ErrorContains(t, c.deploy("9h sentAt", false), "duplicate in unique index")
 	require.Eventually(t, func() bool {
