@@ -338,6 +338,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The pattern of a rest parameter counted toward `length`](rest-pattern-length.md)
 - [`import --restart` duplicated rows after a resumed import](restart-duplicates-rows.md)
 - [A restart forgot a pending sweep](restart-forgets-sweep.md)
+- [A restore to a mutation's timestamp omitted that mutation](restore-omits-group.md)
 - [A restored cluster skipped the rest of a backfill](restore-skips-backfill.md)
 - [A resumed import rewrote its rows after a deploy](resume-after-deploy-undoes-claims.md)
 - [The clients of a silent server got their next result after more than 2 s](resume-after-silent-servers.md)

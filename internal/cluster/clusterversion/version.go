@@ -40,6 +40,8 @@ const (
 	Fragments
 	// ChangeLog adds reads of all versions in a range of timestamps.
 	ChangeLog
+	// GroupVersions stores the writes of each mutation of a group at that mutation's timestamp.
+	GroupVersions
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -147,15 +147,20 @@ type Transaction struct {
 	AbsentKeys [][]byte // sorted; each is among Writes
 	// ValidUntil, unless 0, is above the commit timestamp. It requires clusterversion.Expiry.
 	ValidUntil Timestamp
-	// Requests get consecutive timestamps, in this order. The writes of all have the last one, and no stamp
-	// lies between two of them.
+	// Requests get consecutive timestamps, in this order, and no stamp lies between two of them. The feed reports Writes at the last.
 	Requests []Request
+	// GroupVersions has, in order, each key of Writes that a request other than the last writes, with a value from PackGroupVersions.
+	// It requires clusterversion.GroupVersions.
+	GroupVersions []Pair
 }
 
 // GetByteCount returns the size that MaxTransactionBytes limits.
 func (t *Transaction) GetByteCount() (byteCount int) {
 	for _, write := range t.Writes {
 		byteCount += len(write.Key) + len(write.Value)
+	}
+	for _, versions := range t.GroupVersions {
+		byteCount += len(versions.Value)
 	}
 	for _, span := range t.Reads {
 		byteCount += len(span.Start) + len(span.End)

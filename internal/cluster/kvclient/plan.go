@@ -61,10 +61,18 @@ func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
 // planTransaction stores each request at the routing keys that listRoutingKeys returns for it.
 func (c *committer) planTransaction(transaction *kv.Transaction, listRoutingKeys func(*kv.Request) [][]byte) plan {
 	p, absentKeys := plan{table: &c.router.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
+	groupVersions := transaction.GroupVersions
 	for _, write := range transaction.Writes {
-		part := p.addItem(write.Key, len(write.Key)+len(write.Value))
+		var versions kv.Pair
+		if len(groupVersions) > 0 && bytes.Equal(groupVersions[0].Key, write.Key) {
+			versions, groupVersions = groupVersions[0], groupVersions[1:]
+		}
+		part := p.addItem(write.Key, len(write.Key)+len(write.Value)+len(versions.Value))
 		if part == nil {
 			return p
+		}
+		if versions.Key != nil {
+			part.GroupVersions = kv.PackedPairs(part.GroupVersions).Append(versions)
 		}
 		if part.Writes = kv.PackedPairs(part.Writes).Append(write); len(absentKeys) > 0 && bytes.Equal(absentKeys[0], write.Key) {
 			part.AbsentKeys, absentKeys = kv.PackedSpans(part.AbsentKeys).Append(kv.Span{Start: write.Key}), absentKeys[1:]

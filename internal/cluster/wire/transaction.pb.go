@@ -214,6 +214,7 @@ type Prepare struct {
 	LeaseMillis      uint32         `protobuf:"varint,17,opt,name=lease_millis,json=leaseMillis,proto3" json:"lease_millis,omitempty"`               // see RenewLease
 	// Unless 0, a participant refuses a grant at or above it. Each must, since the largest grant is the commit timestamp.
 	ValidUntil    uint64 `protobuf:"varint,30,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
+	GroupVersions []byte `protobuf:"bytes,31,opt,name=group_versions,json=groupVersions,proto3" json:"group_versions,omitempty"` // kv.PackedPairs; see kv.Transaction
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +373,13 @@ func (x *Prepare) GetValidUntil() uint64 {
 		return x.ValidUntil
 	}
 	return 0
+}
+
+func (x *Prepare) GetGroupVersions() []byte {
+	if x != nil {
+		return x.GroupVersions
+	}
+	return nil
 }
 
 type Participant struct {
@@ -1527,7 +1535,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa0\x05\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc7\x05\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1551,7 +1559,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\x12!\n" +
 	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\x12\x1f\n" +
 	"\vvalid_until\x18\x1e \x01(\x04R\n" +
-	"validUntil\"j\n" +
+	"validUntil\x12%\n" +
+	"\x0egroup_versions\x18\x1f \x01(\fR\rgroupVersions\"j\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12#\n" +

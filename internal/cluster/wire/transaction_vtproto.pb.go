@@ -103,6 +103,11 @@ func (m *Prepare) CloneVT() *Prepare {
 		}
 		r.Participants = tmpContainer
 	}
+	if rhs := m.GroupVersions; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GroupVersions = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -668,6 +673,15 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GroupVersions) > 0 {
+		i -= len(m.GroupVersions)
+		copy(dAtA[i:], m.GroupVersions)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupVersions)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ValidUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidUntil))
@@ -1942,6 +1956,10 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.ValidUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValidUntil))
 	}
+	l = len(m.GroupVersions)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2994,6 +3012,40 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupVersions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GroupVersions = append(m.GroupVersions[:0], dAtA[iNdEx:postIndex]...)
+			if m.GroupVersions == nil {
+				m.GroupVersions = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -165,5 +165,7 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 			index++
 		}
 	}
-	attempt.Writes = view.writes.Items()
+	if attempt.Writes = view.writes.Items(); x.store.GetClusterVersion() >= clusterversion.GroupVersions {
+		attempt.GroupVersions = view.listGroupVersions(attempt.Writes)
+	}
 }

@@ -13,8 +13,9 @@ import (
 // overlay is a snapshot with the writes of a group's earlier members applied.
 type overlay struct {
 	function.Snapshot
-	writes    *btree.BTreeG[kv.Pair]
-	byteCount int // of the writes, replaced ones included, and the replies
+	writes       *btree.BTreeG[kv.Pair]
+	memberWrites [][]kv.Pair
+	byteCount    int // of the writes, replaced ones included, and the replies
 }
 
 func newOverlay(base function.Snapshot) *overlay {
@@ -23,11 +24,28 @@ func newOverlay(base function.Snapshot) *overlay {
 }
 
 func (o *overlay) addWrites(writes []kv.Pair, replyByteCount int) {
-	o.byteCount += replyByteCount
+	o.byteCount, o.memberWrites = o.byteCount+replyByteCount, append(o.memberWrites, writes)
 	for _, write := range writes {
 		o.writes.Set(write)
 		o.byteCount += len(write.Key) + len(write.Value)
 	}
+}
+
+// listGroupVersions returns kv.Transaction.GroupVersions for writes, which are all of the overlay.
+func (o *overlay) listGroupVersions(writes []kv.Pair) (groupVersions []kv.Pair) {
+	versions := make([][]kv.GroupVersion, len(writes))
+	for memberIndex, memberWrites := range o.memberWrites {
+		for _, write := range memberWrites {
+			index, _ := slices.BinarySearchFunc(writes, write.Key, func(other kv.Pair, key []byte) int { return bytes.Compare(other.Key, key) })
+			versions[index] = append(versions[index], kv.GroupVersion{Offset: uint64(len(o.memberWrites) - 1 - memberIndex), Value: write.Value})
+		}
+	}
+	for index, write := range writes {
+		if versions[index][0].Offset > 0 {
+			groupVersions = append(groupVersions, kv.Pair{Key: write.Key, Value: kv.PackGroupVersions(versions[index])})
+		}
+	}
+	return groupVersions
 }
 
 // Get implements function.Snapshot.

@@ -39,7 +39,7 @@ func (p *Priority) ToKV() kv.Priority {
 func NewPrepare(prepare *wire.Prepare) *Prepare {
 	stored := &Prepare{
 		Id: NewTransactionID(prepare.Id.ToKV()), CatalogVersion: prepare.CatalogVersion, Reads: prepare.Reads, Writes: prepare.Writes,
-		PartIndex: prepare.PartIndex, PartCount: prepare.PartCount,
+		PartIndex: prepare.PartIndex, PartCount: prepare.PartCount, GroupVersions: prepare.GroupVersions,
 		Records: convertAll(prepare.Records, func(r *wire.RequestRecord) *RequestRecord {
 			return &RequestRecord{
 				RoutingKey: r.RoutingKey, Hash: r.Hash, TimeMillis: r.TimeMillis, Reply: r.Reply,

@@ -1913,6 +1913,7 @@ type Prepare struct {
 	Participants   []*Participant         `protobuf:"bytes,8,rep,name=participants,proto3" json:"participants,omitempty"` // as in wire.Prepare
 	PartIndex      uint32                 `protobuf:"varint,9,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
 	PartCount      uint32                 `protobuf:"varint,10,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	GroupVersions  []byte                 `protobuf:"bytes,31,opt,name=group_versions,json=groupVersions,proto3" json:"group_versions,omitempty"` // as in wire.Prepare
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2015,6 +2016,13 @@ func (x *Prepare) GetPartCount() uint32 {
 		return x.PartCount
 	}
 	return 0
+}
+
+func (x *Prepare) GetGroupVersions() []byte {
+	if x != nil {
+		return x.GroupVersions
+	}
+	return nil
 }
 
 type Participant struct {
@@ -4115,7 +4123,7 @@ const file_format_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x9b\x03\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc2\x03\n" +
 	"\aPrepare\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.readset.format.TransactionIDR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x124\n" +
@@ -4129,7 +4137,8 @@ const file_format_proto_rawDesc = "" +
 	"part_index\x18\t \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\n" +
-	" \x01(\rR\tpartCount\"b\n" +
+	" \x01(\rR\tpartCount\x12%\n" +
+	"\x0egroup_versions\x18\x1f \x01(\fR\rgroupVersions\"b\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x19\n" +

@@ -21,19 +21,27 @@ func (h *History) ReadChanges(timestamp kv.Timestamp, ranges []kv.ReadRange, max
 	compareVersions := func(a, b version) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.timestamp, a.timestamp))
 	}
+	lastTimestamp := timestamp
+	if later := h.findAbove(timestamp); len(later) > 0 { // timestamp may be among those of its group
+		lastTimestamp = later[0].Stamp.Timestamp
+	}
 	for _, readRange := range ranges {
 		if readRange.ChangesAfter == 0 || readRange.ResumeTimestamp != 0 {
 			break
 		}
-		commits, isWithinLimit := h.Find(readRange.Span, readRange.ChangesAfter, timestamp, maxBytes)
-		if !isWithinLimit {
+		commits, isWithinLimit := h.Find(readRange.Span, readRange.ChangesAfter, lastTimestamp, maxBytes)
+		for _, commit := range commits {
+			maxBytes -= len(commit.Writes) + len(commit.GroupVersions)
+		}
+		if !isWithinLimit || maxBytes < 0 {
 			break
 		}
 		var versions []version
 		for _, commit := range commits {
-			maxBytes -= len(commit.Writes)
-			for write := range commit.Writes.All() {
-				versions = append(versions, version{write, commit.Stamp.Timestamp})
+			for write, writeTimestamp := range commit.ListVersions() {
+				if readRange.ChangesAfter < writeTimestamp && writeTimestamp <= timestamp {
+					versions = append(versions, version{write, writeTimestamp})
+				}
 			}
 		}
 		slices.SortFunc(versions, compareVersions)

@@ -5,6 +5,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -26,9 +27,18 @@ type History struct {
 type Commit struct {
 	Stamp  kv.Stamp
 	Writes kv.PackedPairs // sorted
+	// GroupVersions is the field of kv.Transaction, and may have further keys.
+	GroupVersions kv.PackedPairs
 	// The lowest and the highest key of Writes.
 	FirstKey, LastKey []byte
 }
+
+// ListVersions iterates over the stored versions of the commit.
+func (c Commit) ListVersions() iter.Seq2[kv.Pair, kv.Timestamp] {
+	return kv.ListVersions(c.Writes, c.GroupVersions, c.Stamp.Timestamp)
+}
+
+func (c Commit) getByteCount() int { return commitOverhead + len(c.Writes) + len(c.GroupVersions) }
 
 // New starts the history of a replica whose state includes commits up to maxCommitTimestamp.
 func New(maxCommitTimestamp kv.Timestamp) *History { return &History{floor: maxCommitTimestamp} }
@@ -40,7 +50,7 @@ func (h *History) Add(commit Commit) {
 		index--
 	}
 	h.commits = slices.Insert(h.commits, index, commit)
-	h.byteCount += commitOverhead + len(commit.Writes)
+	h.byteCount += commit.getByteCount()
 }
 
 // GetByteCount estimates the memory that the history occupies.
@@ -50,7 +60,7 @@ func (h *History) GetByteCount() int { return h.byteCount }
 func (h *History) Trim(timestamp kv.Timestamp, maxBytes int) {
 	for len(h.commits) > 0 && (h.commits[0].Stamp.Timestamp < timestamp || h.byteCount > maxBytes) {
 		h.floor = max(h.floor, h.commits[0].Stamp.Timestamp)
-		h.byteCount -= commitOverhead + len(h.commits[0].Writes)
+		h.byteCount -= h.commits[0].getByteCount()
 		h.commits[0], h.commits = Commit{}, h.commits[1:]
 	}
 	if len(h.commits) == 0 {
@@ -89,7 +99,7 @@ func (c Commit) restrict(span kv.Span) Commit {
 	case bytes.Compare(c.LastKey, span.Start) < 0 || bytes.Compare(c.FirstKey, span.Start) > 0 && !span.Contains(c.FirstKey):
 		return Commit{}
 	}
-	part := Commit{Stamp: c.Stamp}
+	part := Commit{Stamp: c.Stamp, GroupVersions: c.GroupVersions}
 	for write := range c.Writes.All() {
 		if span.Contains(write.Key) {
 			if part.Writes, part.LastKey = part.Writes.Append(write), write.Key; part.FirstKey == nil {

@@ -101,7 +101,8 @@ func restrictParts(parts []*Part, span kv.Span, participants []*format.Participa
 		restricted[index] = &Part{isWritten: part.isWritten, Prepare: &format.Prepare{
 			Id: part.Id, Timestamp: part.Timestamp, Priority: part.Priority, CatalogVersion: part.CatalogVersion,
 			Participants: part.Participants, PartIndex: part.PartIndex, PartCount: part.PartCount, Reads: reads, Writes: kv.PackPairs(writes),
-			Records: slices.DeleteFunc(slices.Clone(part.Records), func(record *format.RequestRecord) bool { return !span.Contains(record.RoutingKey) }),
+			GroupVersions: part.GroupVersions,
+			Records:       slices.DeleteFunc(slices.Clone(part.Records), func(record *format.RequestRecord) bool { return !span.Contains(record.RoutingKey) }),
 		}}
 	}
 	restricted[0].Participants = participants

@@ -196,9 +196,9 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 	for _, record := range prepare.Records {
 		s.writeRequest(record, timestamp)
 	}
-	commit := history.Commit{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes}
-	for write := range commit.Writes.All() {
-		mvcc.Put(s.disk, write, timestamp)
+	commit := history.Commit{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes, GroupVersions: prepare.GroupVersions}
+	for write, writeTimestamp := range commit.ListVersions() {
+		mvcc.Put(s.disk, write, writeTimestamp)
 		s.outdateLookups(write.Key)
 		s.countWrite(write.Key, len(write.Key)+cmp.Or(len(write.Value), deleteWeight))
 		s.recordExpiry(write, timestamp)

@@ -19,6 +19,8 @@ type lock struct {
 	prepare *format.Prepare // nil for a reservation
 	reads   kv.SpanSet      // shared
 	writes  [][]byte        // exclusive, as are the hashes of the prepare's records
+	// maxGroupOffset is how far the oldest version of writes is below the commit timestamp.
+	maxGroupOffset uint64
 	// absentKeys are to be validated along with reads.
 	absentKeys kv.PackedSpans
 	lookup     *region.Lookup // of absentKeys and the prepare's records, until they are validated
@@ -30,7 +32,7 @@ type lock struct {
 }
 
 func newLock(owner *transaction, prepare *format.Prepare, reads kv.PackedSpans) *lock {
-	l := &lock{owner: owner, prepare: prepare, reads: slices.Collect(reads.All())}
+	l := &lock{owner: owner, prepare: prepare, reads: slices.Collect(reads.All()), maxGroupOffset: kv.GetMaxGroupOffset(prepare.GetGroupVersions())}
 	for write := range kv.PackedPairs(prepare.GetWrites()).All() {
 		l.writes = append(l.writes, write.Key)
 	}
@@ -41,6 +43,9 @@ func newLock(owner *transaction, prepare *format.Prepare, reads kv.PackedSpans) 
 func (l *lock) getByteCount() (byteCount int) {
 	for write := range kv.PackedPairs(l.prepare.Writes).All() {
 		byteCount += len(write.Key) + len(write.Value)
+	}
+	for versions := range kv.PackedPairs(l.prepare.GroupVersions).All() {
+		byteCount += len(versions.Value)
 	}
 	for _, span := range l.reads {
 		byteCount += len(span.Start) + len(span.End)
@@ -57,7 +62,12 @@ func (l *lock) isWrittenKey(span kv.Span) bool {
 }
 
 // blocks reports whether the lock's writes might still commit at or below timestamp.
-func (l *lock) blocks(timestamp kv.Timestamp) bool { return l.isHeld && l.owner.lowerBound < timestamp }
+func (l *lock) blocks(timestamp kv.Timestamp) bool {
+	if l.owner.phase >= phaseProposed { // the bound is then just below the last timestamp of a group
+		timestamp += l.maxGroupOffset
+	}
+	return l.isHeld && l.owner.lowerBound < timestamp
+}
 
 // lockTable finds the locks on a key in logarithmic time, so that a backlog does not slow its own processing.
 type lockTable struct {

@@ -110,6 +110,9 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		previous = write.Key
 		return isValid
 	}
+	areVersionsValid := func(versions kv.Pair) bool {
+		return kv.AreGroupVersionsValid(versions.Value, uint64(prepare.TimestampCount))
+	}
 	isRecordInvalid := func(record *wire.RequestRecord) bool {
 		return len(record.Hash) != keys.RequestHashLength || record.TimeMillis >= keys.RequestMillisLimit
 	}
@@ -123,6 +126,8 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		return m.newOverloadedFailure()
 	case !kv.PackedPairs(prepare.Writes).IsValid(isWriteValid):
 		return wire.NewFailure(wire.Failure_INVALID, "writes must ascend, with keys of at most %d bytes and values of at most %d", kv.MaxKeyBytes, kv.MaxValueBytes)
+	case !kv.PackedPairs(prepare.GroupVersions).IsValid(areVersionsValid):
+		return wire.NewFailure(wire.Failure_INVALID, "the versions of a key must ascend within the %d timestamps of their group", prepare.TimestampCount)
 	case !isSpanSet(prepare.Reads):
 		return wire.NewFailure(wire.Failure_INVALID, "read spans must ascend, and be neither empty nor overlapping")
 	case slices.ContainsFunc(prepare.Records, isRecordInvalid):

@@ -38,19 +38,22 @@ const (
 	cellsSchema = `
 		import { defineSchema, defineTable, v } from "readset/server";
 		export default defineSchema({ cells: defineTable({ id: v.number(), count: v.number() %s }).primaryKey(["id"]) %s });`
-	// A mutation writes two distant rows, which splits then separate. A count that is a multiple of 5 deletes the first.
+	// A mutation writes two distant rows, which splits then separate. A count that is a multiple of 5 deletes the first. All mutations
+	// also read and write the row 2000, so they commit in groups.
 	cellsModule = `
 		import { mutation, v } from "readset/server";
 		export const write = mutation({
 			args: { id: v.number(), count: v.number() },
 			handler: async ({ db }, { id, count }) => {
+				await db.delete("cells", 2000);
+				await db.insert("cells", { id: 2000, count });
 				await db.delete("cells", id);
 				await db.delete("cells", 1000 + id);
 				if (count %% 5 !== 0) await db.insert("cells", { id, count });
 				await db.insert("cells", { id: 1000 + id, count, %s });
 			},
 		});`
-	cellWriterCount, cellsPerWriter = 4, 25
+	cellWriterCount, cellsPerWriter = 8, 12
 )
 
 // cells maps the id of each row to its count.
@@ -62,7 +65,7 @@ func (c cells) addRow(t *testing.T, text []byte) {
 	c[row.ID] = row.Count
 }
 
-// cellHistory is the acknowledged mutations. No two writers share a row, so none commit as a group.
+// cellHistory is the acknowledged mutations.
 type cellHistory struct {
 	mutex  sync.Mutex
 	writes []cellWrite
@@ -104,7 +107,7 @@ func (h *cellHistory) computeState(timestamp kv.Timestamp) cells {
 		if write.timestamp > timestamp {
 			break
 		}
-		state[write.id], state[1000+write.id] = write.count, write.count
+		state[write.id], state[1000+write.id], state[2000] = write.count, write.count, write.count
 		if write.count%5 == 0 {
 			delete(state, write.id)
 		}
@@ -333,9 +336,21 @@ func TestStreamAndLogEqualTheHistoryUnderFaults(t *testing.T) {
 	require.Equal(t, history.computeState(end), state)
 	require.Equal(t, exportCells(t, urls[0], end), state)
 
+	var groupTimestamps []kv.Timestamp // of the mutations that another of their group follows
+	for index, write := range writes[1:] {
+		if writes[index].timestamp+1 == write.timestamp {
+			groupTimestamps = append(groupTimestamps, writes[index].timestamp)
+		}
+	}
+	require.NotEmpty(t, groupTimestamps)
+	require.Equal(t, history.computeState(slices.Max(groupTimestamps)), exportCells(t, urls[0], slices.Max(groupTimestamps)))
+
 	waitUntilRestorable("--at", fmt.Sprint(end))
 	for index := range 10 {
 		timestamp := writes[rand.IntN(len(writes))].timestamp - kv.Timestamp(rand.IntN(2))
+		if index >= 6 {
+			timestamp = groupTimestamps[rand.IntN(len(groupTimestamps))]
+		}
 		restored := restoreCells(t, getS3Command("restore", locations[index%2], "--at", fmt.Sprint(timestamp)))
 		require.Equal(t, history.computeState(timestamp), restored, "at %d", timestamp)
 	}

@@ -25,6 +25,7 @@ type workload struct {
 	subscriberCount  int
 	refusalCount     int // of subscriptions
 	lastClientID     int
+	onAcknowledged   func(kv.Timestamp) // may be nil
 }
 
 // newClientID returns the key of a client's flow on each server.
@@ -166,6 +167,9 @@ func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.
 		case !isFailure:
 			result := application.DecodeResult(reply.Value, reply.Thrown)
 			r.record.Replies = append(r.record.Replies, history.Reply{Time: w.Now(), Timestamp: reply.Timestamp, Result: result})
+			if w.onAcknowledged != nil {
+				w.onAcknowledged(reply.Timestamp)
+			}
 		case failure.Code == errorcode.RequestExpired && r.isAcknowledged():
 			w.expiredCount++
 		case !failure.Code.IsRetryable():

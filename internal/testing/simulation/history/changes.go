@@ -21,7 +21,7 @@ func (h *History) checkChanges(m *model) error {
 	for _, window := range h.ChangeWindows {
 		for _, found := range window.Versions {
 			expected := m.findVersion(found.Key, found.Timestamp)
-			if found.Timestamp > window.To || expected.timestamp <= window.From || !bytes.Equal(expected.value, found.Value) || !h.isStoredAt(expected.timestamp, found.Timestamp) {
+			if found.Timestamp > window.To || expected.timestamp <= window.From || !bytes.Equal(expected.value, found.Value) || expected.timestamp != found.Timestamp {
 				return newViolation("the change log (exact versions)", window.Time, "(%d, %d] has %q at %d, expected %q at %d",
 					window.From, window.To, found.Pair, found.Timestamp, expected.value, expected.timestamp)
 			}
@@ -29,7 +29,7 @@ func (h *History) checkChanges(m *model) error {
 		for _, c := range m.listCommitsAbove(window.From) {
 			for _, write := range c.writes {
 				isFound := func(found changelog.Version) bool {
-					return bytes.Equal(found.Key, write.Key) && h.isStoredAt(c.Timestamp, found.Timestamp)
+					return bytes.Equal(found.Key, write.Key) && found.Timestamp == c.Timestamp
 				}
 				if c.Timestamp <= window.To && !slices.ContainsFunc(window.Versions, isFound) {
 					return newViolation("the change log (no gap)", window.Time, "(%d, %d] lacks the write of %q at %d", window.From, window.To, write.Key, c.Timestamp)
@@ -38,11 +38,4 @@ func (h *History) checkChanges(m *model) error {
 		}
 	}
 	return nil
-}
-
-// isStoredAt reports whether the writes of the mutation with commitTimestamp may be versions at timestamp.
-func (h *History) isStoredAt(commitTimestamp, timestamp kv.Timestamp) bool {
-	return timestamp == commitTimestamp || slices.ContainsFunc(h.CommitGroups, func(group CommitGroup) bool {
-		return group.First <= commitTimestamp && commitTimestamp < timestamp && (timestamp == group.Last || group.IsInDoubt && timestamp < group.Last)
-	})
 }
