@@ -226,7 +226,7 @@ type FeedUpdate struct {
 	// Commits stand in for intents that are missing or too large. They are not in timestamp order, and one may
 	// be delivered more than once.
 	Commits []Commit
-	// FetchValue asks what became of an intent. A later update of the same observer has the answer in Values.
+	// FetchValue asks what became of an intent, and is called only during the update. A later update of the same observer has the answer in Values.
 	FetchValue func(Intent)
 	Values     []FetchedValue
 	Frontier   Frontier

@@ -18,6 +18,9 @@ const maxUpdateWriteCount = 512
 // reset, which costs the same however fast the cluster imports.
 const maxSpanBacklog = 512
 
+// typicalIntentBytes is the size of a short key with its timestamp in a frame.
+const typicalIntentBytes = 32
+
 // feed turns the oracle's intents into the updates of the change feed, and calls its observers with each, one after another.
 // One request for intents is in flight at a time, and the next leaves only when the observers take the last answer, so slow
 // observers get larger updates and no backlog.
@@ -46,6 +49,8 @@ type feed struct {
 type observer struct {
 	observe    func(*kv.FeedUpdate)
 	fetchValue func(kv.Intent)
+	// requested has the arguments of fetchValue during the current update, whose caller may hold a lock and so must not wait for the mutex.
+	requested  []kv.Intent
 	values     []kv.FetchedValue // for its next update
 	needsReset bool              // it follows from a timestamp that the feed had passed
 }
@@ -68,7 +73,7 @@ func (f *feed) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 		f.host.Go(f.deliverUpdates)
 	}
 	added := &observer{observe: observe, needsReset: from == 0 || from < f.position}
-	added.fetchValue = func(intent kv.Intent) { f.fetchValue(added, intent) }
+	added.fetchValue = func(intent kv.Intent) { added.requested = append(added.requested, intent) }
 	f.observers = append(f.observers, added)
 	f.markUpdated()
 }
@@ -108,6 +113,7 @@ func (f *feed) deliverUpdates() {
 		for observerIndex, next := range observers {
 			updates[observerIndex].Frontier = resolved
 			next.observe(&updates[observerIndex])
+			f.fetchValues(next)
 		}
 		f.Flush() // the request for intents shares its envelope with the requests for values
 	}
@@ -195,6 +201,7 @@ func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.
 		f.metrics.feedGaps.Inc()
 		f.startSpanFetch(&fetch{span: kv.KeySpace, from: f.position, to: frame.From}, now)
 	}
+	f.pending.Intents = slices.Grow(f.pending.Intents, len(frame.Intents)/typicalIntentBytes)
 	for timestamp, spans := range kv.PackedIntents(frame.Intents).All() {
 		for span := range spans.All() {
 			switch {

@@ -84,15 +84,22 @@ func (t *fetchTable) remove(f *fetch) {
 	*t.getList(f) = list[:len(list)-1]
 }
 
-// fetchValue implements kv.FeedUpdate.FetchValue for requester.
-func (f *feed) fetchValue(requester *observer, intent kv.Intent) {
-	current := &fetch{span: kv.Span{Start: intent.Key}, from: intent.Stamp.Timestamp - 1, to: intent.Stamp.Timestamp, intent: intent.Stamp, requester: requester}
+// fetchValues starts the fetches that requester has asked for during an update.
+func (f *feed) fetchValues(requester *observer) {
+	if len(requester.requested) == 0 {
+		return
+	}
+	f.metrics.valueFetches.Add(float64(len(requester.requested)))
 	now := f.host.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.metrics.valueFetches.Inc()
-	f.fetches.add(current)
-	f.sendFetch(current, now)
+	for _, intent := range requester.requested {
+		current := &fetch{span: kv.Span{Start: intent.Key}, from: intent.Stamp.Timestamp - 1, to: intent.Stamp.Timestamp, intent: intent.Stamp, requester: requester}
+		f.fetches.add(current)
+		f.sendFetch(current, now)
+	}
+	clear(requester.requested)
+	requester.requested = requester.requested[:0]
 }
 
 // startSpanFetch gives each segment of the span a fetch of its own, so that none waits for another.

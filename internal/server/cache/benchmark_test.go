@@ -84,7 +84,7 @@ func BenchmarkFindChange(b *testing.B) {
 		runtime.Gosched()
 	}
 	random, timestamp := rand.New(rand.NewPCG(1, 2)), c.GetFrontier().GetMinimum()
-	formatPrefix := func() []byte { return fmt.Appendf(nil, "checkpoints/%06d/", random.IntN(300_000)) }
+	formatPrefix := func() []byte { return fmt.Appendf(nil, "\x03\x07\x06T%06d\x00", random.IntN(300_000)) }
 	applyWrite := func() {
 		timestamp += 10
 		c.applyWrites(&kv.FeedUpdate{Intents: []kv.Intent{{Stamp: kv.Stamp{Timestamp: timestamp}, Key: append(formatPrefix(), "12345678"...)}}})
@@ -123,11 +123,10 @@ func BenchmarkFindSegment(b *testing.B) {
 
 // BenchmarkFindChangeOfPoints checks 50 keys against the last second of 100,000 writes a second.
 func BenchmarkFindChangeOfPoints(b *testing.B) {
-	c, random := &Cache{}, rand.New(rand.NewPCG(1, 2))
+	c, random := newLoggingCache(), rand.New(rand.NewPCG(1, 2))
 	formatKey := func() []byte { return fmt.Appendf(nil, "stops/%09d", random.IntN(1e9)) }
 	for index := range kv.Timestamp(100_000) {
-		key := formatKey()
-		c.log.appendWrite(loggedWrite{Pair: kv.Pair{Key: key}, stamp: kv.Stamp{Timestamp: index + 1}}, c.hashKey(key), 0)
+		c.logWrite(formatKey(), kv.Stamp{Timestamp: index + 1}, 0)
 	}
 	for b.Loop() {
 		var readSet ReadSet

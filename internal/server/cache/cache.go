@@ -25,6 +25,7 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keygroup"
 )
 
 // DefaultMaxBytes is the memory limit when Config.MaxBytes is 0.
@@ -43,26 +44,27 @@ type Config struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	host        host.Host
-	store       kv.Store
-	logger      *slog.Logger
-	metrics     metrics
-	maxBytes    int
-	hashSeed    uint64
-	closeSignal host.Signal
-	isClosed    atomic.Bool
-	frontier    atomic.Pointer[kv.Frontier]
-	listener    atomic.Pointer[Listener]
-	points      pointTable
-	segments    *segmentTree
-	runMemory   runMemory
+	host         host.Host
+	store        kv.Store
+	logger       *slog.Logger
+	metrics      metrics
+	maxBytes     int
+	hashSeed     uint64
+	closeSignal  host.Signal
+	isClosed     atomic.Bool
+	frontier     atomic.Pointer[kv.Frontier]
+	listener     atomic.Pointer[Listener]
+	points       pointTable
+	segments     *segmentTree
+	log          *commitLog
+	runMemory    runMemory
+	appliedStamp atomic.Pointer[kv.Stamp] // of the last feed update that was applied
 
 	samplerCloseSignal host.Signal
 	earlierFrontier    atomic.Pointer[kv.Frontier] // nil for the first StallDelay
 
-	// mutex serializes all changes of points and segments, and guards the fields below.
+	// mutex serializes all changes of points, segments and log, and guards the fields below.
 	mutex        sync.Mutex
-	log          commitLog
 	flights      map[string]*flight
 	gapStates    map[string]gapState // by the prefix of the index
 	evictionHand clockHand
@@ -71,7 +73,6 @@ type Cache struct {
 	// frontierMutex serializes the publishing of frontiers, and guards the fields below.
 	frontierMutex          sync.Mutex
 	delivered              kv.Frontier // of the last feed update that was applied
-	appliedStamp           kv.Stamp    // of that update
 	activeReset, nextReset *reset
 	frontierWaiters        []host.Signal
 
@@ -91,11 +92,13 @@ func New(config Config) *Cache {
 		hashSeed:    config.Host.Uint64(),
 		closeSignal: config.Host.NewSignal(),
 		segments:    &segmentTree{},
+		log:         newCommitLog(),
 		delivered:   emptyFrontier{},
 		flights:     map[string]*flight{},
 		gapStates:   map[string]gapState{},
 	}
-	c.log.floor, c.fetches.hashSeed = beforeFollowing, c.hashSeed
+	c.fetches.hashSeed = c.hashSeed
+	c.appliedStamp.Store(&kv.Stamp{})
 	c.metrics = newMetrics(config.Registerer, c)
 	c.samplerCloseSignal = c.host.NewSignal()
 	c.host.Go(c.sampleFrontiers)
@@ -140,27 +143,23 @@ func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp,
 	if len(readSet) == 0 {
 		return kv.Stamp{}, nil
 	}
-	ranges := make([]kv.Span, 0, 16)
-	keepNewest := func(write *loggedWrite) {
-		if write.stamp.Timestamp > stamp.Timestamp {
-			stamp, key = write.stamp, write.Key
-		}
-	}
-	c.mutex.Lock()
-	if c.log.floor.Timestamp > since {
-		stamp = c.log.floor
-	}
+	search := c.log.beginSearch(since)
+	var buffer [8]*loggedWrite
 	for span := range readSet.Spans() {
-		if span.IsPoint() {
-			c.log.visitKeyWrites(span.Start, c.hashKey(span.Start), since, keepNewest)
-		} else {
-			ranges = append(ranges, span)
+		for _, write := range c.appendWrites(buffer[:0], &search, span) {
+			if write.stamp.Timestamp > stamp.Timestamp {
+				stamp, key = write.stamp, write.Key
+			}
 		}
 	}
-	view := c.log.getView(since)
-	c.mutex.Unlock()
-	view.visitWrites(kv.NewSpanSet(ranges), keepNewest)
+	if floor := c.log.getFloor(); floor.Timestamp > since && floor.Timestamp >= stamp.Timestamp {
+		return floor, nil
+	}
 	return stamp, key
+}
+
+func (c *Cache) hashChains(key []byte) keyHashes {
+	return keyHashes{keygroup.HashKey(key), c.hashKey(key)}
 }
 
 func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSeed) }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
@@ -37,7 +38,7 @@ func (c *Cache) startFollowing() {
 		return
 	}
 	c.mutex.Lock()
-	c.log.floor = stamp
+	c.log.start(stamp)
 	c.mutex.Unlock()
 	c.store.Follow(stamp.Timestamp, c.observeUpdate)
 }
@@ -84,17 +85,16 @@ func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
 	needsTask = len(update.Resets) > 0 && c.queueReset(update.Resets)
 	c.delivered = delivered
 	c.publishFrontier()
-	c.appliedStamp = update.Stamp
+	if update.Stamp != *c.appliedStamp.Load() {
+		c.appliedStamp.Store(new(update.Stamp))
+	}
 	return needsTask
 }
 
 // GetRecentStamp returns a snapshot for a run whose reads will be validated. It prefers the position of the feed, since cached
 // keys cannot answer a later one yet.
 func (c *Cache) GetRecentStamp() kv.Stamp {
-	c.frontierMutex.Lock()
-	applied := c.appliedStamp
-	c.frontierMutex.Unlock()
-	newest := c.store.GetNewestStamp()
+	applied, newest := *c.appliedStamp.Load(), c.store.GetNewestStamp()
 	if applied.CatalogVersion != newest.CatalogVersion || applied.Timestamp == 0 || applied.Timestamp < kv.SubtractDuration(newest.Timestamp, resolveTimeout) {
 		return newest
 	}
@@ -123,21 +123,8 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	now := c.host.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, intent := range update.Intents[:min(len(update.Intents), maxLookupCount)] {
-		hash := c.hashKey(intent.Key)
-		memory.Prefetch(c.points.getInitialSlot(hash))
-		memory.Prefetch(&c.log.chains[hash%chainCount])
-	}
-	for _, intent := range update.Intents {
-		hash, state := c.hashKey(intent.Key), valueSkipped
-		if found, _ := c.points.findSlot(intent.Key, hash); found != nil || c.segments.findContaining(intent.Key) != nil {
-			state = valueRequested
-			c.fetches.add(intent, hash, now)
-			update.FetchValue(intent)
-		} else {
-			c.intents = append(c.intents, intent)
-		}
-		c.log.appendWrite(loggedWrite{kv.Pair{Key: intent.Key}, intent.Stamp, state}, hash, now)
+	for intents := range slices.Chunk(update.Intents, maxLookupCount) {
+		c.applyIntents(intents, update.FetchValue, now)
 	}
 	for _, commit := range update.Commits {
 		for _, write := range commit.Writes {
@@ -160,17 +147,46 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	c.enforceMemoryLimit()
 }
 
+// applyIntents takes up to maxLookupCount intents, whose cache misses overlap.
+func (c *Cache) applyIntents(intents []kv.Intent, fetchValue func(kv.Intent), now time.Duration) {
+	var hashes [maxLookupCount]keyHashes
+	for index, intent := range intents {
+		hashes[index] = c.hashChains(intent.Key)
+		memory.Prefetch(c.points.getInitialSlot(hashes[index].key))
+		c.segments.filter.Prefetch(hashes[index].groups)
+		c.log.prefetchHeads(hashes[index])
+	}
+	for index, intent := range intents {
+		state := valueSkipped
+		if c.isCached(intent.Key, hashes[index]) {
+			state = valueRequested
+			c.fetches.add(intent, hashes[index].key, now)
+			fetchValue(intent)
+		} else {
+			c.intents = append(c.intents, intent)
+		}
+		c.log.appendWrite(loggedWrite{Pair: kv.Pair{Key: intent.Key}, stamp: intent.Stamp, state: state}, hashes[index], now)
+	}
+}
+
+func (c *Cache) isCached(key []byte, hashes keyHashes) bool {
+	found, _ := c.points.findSlot(key, hashes.key)
+	return found != nil || c.segments.filter.MayContainInRange(hashes.groups) && c.segments.findContaining(key) != nil
+}
+
 func (c *Cache) applyWrite(stamp kv.Stamp, write kv.Pair, now time.Duration) {
-	hash := c.hashKey(write.Key)
-	c.log.appendWrite(loggedWrite{write, stamp, valueKnown}, hash, now)
-	c.writePoint(stamp, write, hash)
-	c.writeSegment(stamp, write)
+	hashes := c.hashChains(write.Key)
+	c.log.appendWrite(loggedWrite{Pair: write, stamp: stamp, state: valueKnown}, hashes, now)
+	c.writePoint(stamp, write, hashes.key)
+	if c.segments.filter.MayContainInRange(hashes.groups) {
+		c.writeSegment(stamp, write)
+	}
 }
 
 // uncacheKey treats an intent as if the key had not been cached.
 func (c *Cache) uncacheKey(intent kv.Intent, now time.Duration) {
 	hash := c.hashKey(intent.Key)
-	c.log.appendWrite(loggedWrite{kv.Pair{Key: intent.Key}, intent.Stamp, valueSkipped}, hash, now)
+	c.log.appendWrite(loggedWrite{Pair: kv.Pair{Key: intent.Key}, stamp: intent.Stamp, state: valueSkipped}, c.hashChains(intent.Key), now)
 	if found, _ := c.points.findSlot(intent.Key, hash); found != nil {
 		c.points.removeKey(intent.Key, hash)
 	}

@@ -140,7 +140,7 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 
 // installPoints caches entries that were read at timestamp. It requires c.mutex.
 func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usageLevel) {
-	if c.log.floor.Timestamp > timestamp {
+	if c.log.getFloor().Timestamp > timestamp {
 		return
 	}
 	for _, e := range entries {
@@ -150,8 +150,7 @@ func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usa
 			continue
 		}
 		// Readers must never see the entry without its logged writes.
-		var writes []*loggedWrite
-		c.log.visitKeyWrites(key, hash, timestamp, func(write *loggedWrite) { writes = append(writes, write) })
+		writes := c.findWrites(kv.Span{Start: key}, timestamp)
 		if len(writes) == 0 {
 			c.points.putEntry(e, hash, level)
 		} else if c.draftFill(e, writes) {
@@ -217,10 +216,10 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 	return covered, e
 }
 
-// installRange caches e as the content of span. It requires c.mutex, and may release it meanwhile.
+// installRange caches e as the content of span. It requires c.mutex.
 func (c *Cache) installRange(e entry, span kv.Span, level usageLevel) {
-	writes := c.collectWrites(span, e.getBase())
-	if c.log.floor.Timestamp <= e.getBase() && c.draftFill(e, writes) {
+	writes := c.findWrites(span, e.getBase())
+	if c.log.getFloor().Timestamp <= e.getBase() && c.draftFill(e, writes) {
 		c.segments.replaceRange(c.mergeEmptyNeighbors(span), &c.draft, level)
 		c.enforceMemoryLimit()
 	}

@@ -434,36 +434,38 @@ func TestSnapshotsMatchStorage(t *testing.T) {
 func TestLogMatchesLinearScan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		log := &commitLog{}
+		log := newLoggingCache().log
 		hashKey := func(key []byte) uint64 { return uint64(key[len(key)-1] % 3) } // with many collisions
 		var writes []loggedWrite
 		for now := time.Duration(0); now < 2*logRetention; now += time.Duration(random.IntN(3000)) * time.Microsecond {
 			timestamp := kv.Timestamp(len(writes) + 1 + random.IntN(100)) // out of order
-			writes = append(writes, loggedWrite{kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, kv.Stamp{Timestamp: timestamp}, valueKnown})
-			log.appendWrite(writes[len(writes)-1], hashKey(writes[len(writes)-1].Key), now)
+			writes = append(writes, loggedWrite{Pair: kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, stamp: kv.Stamp{Timestamp: timestamp}})
+			log.appendWrite(writes[len(writes)-1], keyHashes{key: hashKey(writes[len(writes)-1].Key)}, now)
 			log.discardOldCommits(now)
 			if random.IntN(500) > 0 {
 				continue
 			}
 			spans := []kv.Span{drawRange(t), {Start: drawRange(t).Start}}
-			since := log.floor.Timestamp + kv.Timestamp(random.IntN(2)*random.IntN(1000))
+			since := log.getFloor().Timestamp + kv.Timestamp(random.IntN(2)*random.IntN(1000))
 			var expected, actual []kv.Timestamp
 			for _, write := range writes {
 				if write.stamp.Timestamp > since && (spans[0].Contains(write.Key) || spans[1].Contains(write.Key)) {
 					expected = append(expected, write.stamp.Timestamp)
 				}
 			}
-			view := log.getView(since)
-			addWrite := func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) }
-			view.visitWrites(spans[:1], addWrite)
+			search := log.beginSearch(since)
+			found := search.searchChunks(nil, spans[0])
 			if key := spans[1].Start; !spans[0].Contains(key) {
-				log.visitKeyWrites(key, hashKey(key), since, addWrite)
+				found, _ = search.walkChain(found, spans[1], keyLevel, hashKey(key))
+			}
+			for _, write := range found {
+				actual = append(actual, write.stamp.Timestamp)
 			}
 			slices.Sort(expected)
 			slices.Sort(actual)
 			require.Equal(t, expected, actual)
 		}
-		require.Positive(t, log.floor.Timestamp)
+		require.Positive(t, log.getFloor().Timestamp)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/keygroup"
 )
 
 const (
@@ -32,6 +33,7 @@ type segmentTree struct {
 	root      *node
 	count     int
 	byteCount int
+	filter    keygroup.Filter // of the spans; Cache.mutex guards it
 }
 
 // findSegment returns the segment that contains key or, if isBefore, the keys immediately below it.
@@ -97,6 +99,7 @@ func (t *segmentTree) insertSplit(span kv.Span, valid validity, versions []versi
 	added.entry.store(newEntry(valid, versions))
 	added.usage.raise(level)
 	t.root = updateRoot(t.root, added.span.Start, added)
+	t.filter.AddRange(added.span)
 	t.count++
 	t.byteCount += added.getMemoryBytes()
 }
@@ -151,6 +154,7 @@ func (t *segmentTree) removeMatching(cursor []byte, count int, isRemoved func(*s
 
 func (t *segmentTree) removeLocked(old *segment) {
 	t.root = updateRoot(t.root, old.span.Start, nil)
+	t.filter.RemoveRange(old.span)
 	t.count--
 	t.byteCount -= old.getMemoryBytes()
 }

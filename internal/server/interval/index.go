@@ -14,6 +14,7 @@ import (
 	"iter"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/keygroup"
 )
 
 // MaxQueryID is the largest query id that an Index accepts.
@@ -37,6 +38,7 @@ type Index struct {
 	queries    segmentedArray[recordList]
 	points     *pointTable
 	ranges     [rangeTreeCount]rangeTree
+	filter     keygroup.Filter // of the distinct intervals
 	statistics Statistics
 
 	keyBuffer    []byte

@@ -3,6 +3,9 @@ package interval
 import (
 	"iter"
 	"math/bits"
+	"slices"
+
+	"github.com/readset/readset/internal/server/keygroup"
 )
 
 // keyBatchLength bounds the keys that are matched together.
@@ -23,6 +26,7 @@ type matchBuffers struct {
 	readerSets [keyBatchLength][]readerSet // of the intervals that contain each key
 	candidates []candidate
 	queryIDs   []uint32
+	selected   []int
 }
 
 // MatchKeys iterates over the indexes of the keys that some query read, in ascending order, each with
@@ -32,17 +36,42 @@ type matchBuffers struct {
 //
 // The cache misses of different keys overlap, so pass all the keys that are known together.
 func (x *Index) MatchKeys(keys [][]byte) iter.Seq2[int, []uint32] {
-	return func(yield func(int, []uint32) bool) {
-		for first := 0; first < len(keys); first += keyBatchLength {
-			batch := keys[first:min(first+keyBatchLength, len(keys))]
-			for keyIndex, readerSets := range x.findReaderSets(batch) {
-				queryIDs := x.readers.appendReaders(x.match.queryIDs[:0], readerSets)
-				if x.match.queryIDs = queryIDs; len(queryIDs) > 0 && !yield(first+keyIndex, queryIDs) {
-					return
-				}
+	return func(yield func(int, []uint32) bool) { x.visitMatches(keys, yield) }
+}
+
+func (x *Index) visitMatches(keys [][]byte, visit func(int, []uint32) bool) {
+	var batch [keyBatchLength][]byte
+	for indexes := range slices.Chunk(x.selectKeys(keys), keyBatchLength) {
+		for position, index := range indexes {
+			batch[position] = keys[index]
+		}
+		for position, readerSets := range x.findReaderSets(batch[:len(indexes)]) {
+			queryIDs := x.readers.appendReaders(x.match.queryIDs[:0], readerSets)
+			if x.match.queryIDs = queryIDs; len(queryIDs) > 0 && !visit(indexes[position], queryIDs) {
+				return
 			}
 		}
 	}
+}
+
+// selectKeys returns the indexes of the keys that pass the filter.
+func (x *Index) selectKeys(keys [][]byte) []int {
+	selected := x.match.selected[:0]
+	var hashes [4 * keyBatchLength]keygroup.Hashes
+	for first := 0; first < len(keys); first += len(hashes) {
+		batch := hashes[:min(len(hashes), len(keys)-first)]
+		for index := range batch {
+			batch[index] = keygroup.HashKey(keys[first+index])
+			x.filter.Prefetch(batch[index])
+		}
+		for index, key := range batch {
+			if x.filter.MayContainPoint(key) || x.filter.MayContainInRange(key) {
+				selected = append(selected, first+index)
+			}
+		}
+	}
+	x.match.selected = selected
+	return selected
 }
 
 // findReaderSets returns, for each key, the readers of each interval that contains it. It alternates

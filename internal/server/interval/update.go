@@ -1,6 +1,10 @@
 package interval
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/server/keygroup"
+)
 
 // updateBuffers holds the difference between two read sets of a query, and the scratch space for
 // applying it.
@@ -105,6 +109,8 @@ func (x *Index) acquirePoint(point encodedSpan, hash uint64, queryID uint32) add
 		return record
 	}
 	x.statistics.DistinctIntervalCount++
+	key, _ := point.getStart()
+	x.filter.AddPoint(keygroup.HashKey(key))
 	record = x.records.addRecord(point, queryID)
 	x.points.insert(record, hash)
 	return record
@@ -154,6 +160,7 @@ func (x *Index) acquireRanges(tree *rangeTree, positions []int, records []addres
 			*readers = x.readers.addReader(*readers, queryID)
 		} else {
 			update.record, update.readers = x.records.addRecord(update.span, 0), queryID
+			x.filter.AddRange(update.span.decode(&x.keyBuffer))
 			added = append(added, *update)
 		}
 		records[positions[index]] = update.record
@@ -182,6 +189,7 @@ func (x *Index) releaseRanges(records []address, queryID uint32) {
 			continue
 		}
 		x.statistics.DistinctIntervalCount--
+		x.filter.RemoveRange(x.records.getSpan(record).decode(&x.keyBuffer))
 		if n.isRemovalLocal(record) {
 			n.removeEntry(position)
 			x.records.removeRecord(record)

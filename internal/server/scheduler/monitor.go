@@ -235,17 +235,25 @@ func (s *Scheduler) visitQueries(isPendingOnly bool, visit func(*query)) {
 	s.visitCells(func(cell *queryCell) bool { return !isPendingOnly || cell.isPending.Load() }, visit)
 }
 
-// visitCells is visitQueries for the queries whose cell satisfies isSelected.
+// visitCells is visitQueries for the queries whose cell satisfies isSelected, which is called without a lock.
 func (s *Scheduler) visitCells(isSelected func(*queryCell) bool, visit func(*query)) {
+	s.mutex.Lock()
+	cells, endID := s.cells, uint32(len(s.queries))
+	s.mutex.Unlock()
+	var ids []uint32
 	var chunk []*query
-	for id, hasMore := 0, true; hasMore; chunk = chunk[:0] {
+	for id := uint32(0); id < endID; ids, chunk = ids[:0], chunk[:0] {
+		for ; id < endID && len(ids) < sweepChunkSize; id++ {
+			if isSelected(cells.getCell(id)) {
+				ids = append(ids, id)
+			}
+		}
 		s.mutex.Lock()
-		for endID := min(id+sweepChunkSize, len(s.queries)); id < endID; id++ {
-			if q := s.queries[id]; q != nil && isSelected(s.cells.getCell(uint32(id))) {
+		for _, selectedID := range ids {
+			if q := s.queries[selectedID]; q != nil {
 				chunk = append(chunk, q)
 			}
 		}
-		hasMore = id < len(s.queries)
 		s.mutex.Unlock()
 		for _, q := range chunk {
 			visit(q)

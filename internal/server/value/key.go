@@ -68,6 +68,21 @@ func countUnescaped(text string) int {
 	return 0
 }
 
+// MeasureKeyComponent returns the length of the component that key starts with, or 0 if key ends within it. A byte that
+// starts no component counts as a component.
+func MeasureKeyComponent(key []byte) int {
+	switch {
+	case len(key) == 0 || key[0] == keyNumber && len(key) <= 8:
+		return 0
+	case key[0] == keyNumber:
+		return 9
+	case key[0] == keyString || key[0] == keyComposite:
+		return bytes.IndexByte(key, 0) + 1
+	default:
+		return 1
+	}
+}
+
 // CutKey decodes the first component of key, and reports whether it is complete.
 func CutKey(key []byte) (component Value, rest []byte, ok bool) {
 	if len(key) == 0 {
