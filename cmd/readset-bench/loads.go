@@ -56,6 +56,7 @@ func newUnreadCommand() *cobra.Command {
 		func(ctx context.Context) (*scenario.UnreadReport, error) { return scenario.RunUnread(ctx, options) })
 	command.Flags().Float64Var(&options.Rate, "rate", 0, "unread commits/s before they grow (default: the rate of the dispatch workload)")
 	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "measured time of each rate")
+	command.Flags().BoolVar(&options.IsEmulated, "emulated", false, "only ask the oracle for the unread commits' timestamps, as the stores of a much larger cluster would")
 	return command
 }
 

@@ -26,6 +26,7 @@ type generator struct {
 	stores           []*process
 	commitsPerSecond float64
 	participantCount int
+	newSpans         func() kv.PackedSpans // the keys of a commit
 	// accepted has the newest timestamp that any store has accepted.
 	accepted *oracleclient.Clock
 
@@ -64,15 +65,19 @@ func (g *generator) startCommit(now time.Time) {
 	g.pendingCount.Add(1)
 	started := &commit{startTime: now, newestAtStart: g.accepted.GetTimestamp(), remainingCount: g.participantCount}
 	id := &wire.TransactionID{SnapshotTimestamp: started.newestAtStart, Nonce: rand.Uint64()}
-	var key [keyBytes]byte
-	binary.BigEndian.PutUint64(key[:], id.Nonce)
-	spans := make(kv.PackedSpans, 0, 2*keyBytes+4).Append(kv.Span{Start: key[:keyBytes-1]}).Append(kv.Span{Start: key[:]})
+	spans := g.newSpans()
 	onGrant := func(stamp kv.Stamp) { g.recordGrant(started, stamp.Timestamp) }
 	for index := range g.participantCount {
 		request := &wire.GrantRequest{Id: id, RegionId: uint64(index + 2), ParticipantCount: uint32(g.participantCount), WrittenSpans: spans}
 		g.stores[rand.IntN(len(g.stores))].oracle.RequestGrant(request, onGrant)
 		spans = nil // further participants hold only a request record
 	}
+}
+
+func newRandomSpans() kv.PackedSpans {
+	var key [keyBytes]byte
+	binary.BigEndian.PutUint64(key[:], rand.Uint64())
+	return make(kv.PackedSpans, 0, 2*keyBytes+4).Append(kv.Span{Start: key[:keyBytes-1]}).Append(kv.Span{Start: key[:]})
 }
 
 func (g *generator) recordGrant(granted *commit, timestamp kv.Timestamp) {

@@ -1,9 +1,11 @@
 package oracleload
 
 import (
+	"context"
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
@@ -37,8 +39,8 @@ type feedSummary struct {
 	timestamps []kv.Timestamp
 }
 
-func startProcess(h host.Host, info *wire.ClusterInfo) (*process, error) {
-	carrier, err := transport.NewTCP(transport.Options{})
+func startProcess(h host.Host, info *wire.ClusterInfo, network transport.Options) (*process, error) {
+	carrier, err := transport.NewTCP(network)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +71,14 @@ func (p *process) getFeed() feedSummary {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.feed
+}
+
+func tickProcesses(ctx context.Context, processes ...*process) {
+	for ticks := time.Tick(tickInterval); ctx.Err() == nil; <-ticks {
+		for _, p := range processes {
+			p.tick()
+		}
+	}
 }
 
 func (p *process) tick() {

@@ -18,6 +18,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/oracleclient"
+	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/tools/bench/checker"
 	"github.com/readset/readset/internal/tools/bench/monitor"
@@ -88,7 +89,7 @@ func Run(ctx context.Context, options Options, nodeCommand []string) (_ Report, 
 	}
 	processes := make([]*process, r.StoreCount+r.ServerCount)
 	for index := range processes {
-		processes[index], err = startProcess(host.NewSystem(), r.info)
+		processes[index], err = startProcess(host.NewSystem(), r.info, transport.Options{})
 		if err != nil {
 			return Report{}, err
 		}
@@ -97,13 +98,7 @@ func Run(ctx context.Context, options Options, nodeCommand []string) (_ Report, 
 	r.stores, r.servers = processes[:r.StoreCount], processes[r.StoreCount:]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		for ticks := time.Tick(tickInterval); ctx.Err() == nil; <-ticks {
-			for _, p := range processes {
-				p.tick()
-			}
-		}
-	}()
+	go tickProcesses(ctx, processes...)
 	return r.measure(ctx)
 }
 
@@ -178,7 +173,7 @@ func (r *run) startGenerators(ctx context.Context) *sync.WaitGroup {
 	accepted, generating := &oracleclient.Clock{}, &sync.WaitGroup{}
 	for stores := range slices.Chunk(r.stores, r.StoreCount/runtime.GOMAXPROCS(0)+1) {
 		rate := float64(r.OfferedCommitsPerSecond) * float64(len(stores)) / float64(r.StoreCount)
-		g := &generator{stores: stores, commitsPerSecond: rate, participantCount: r.ParticipantCount, accepted: accepted}
+		g := &generator{stores: stores, commitsPerSecond: rate, participantCount: r.ParticipantCount, accepted: accepted, newSpans: newRandomSpans}
 		r.generators = append(r.generators, g)
 		generating.Go(func() { g.run(ctx) })
 	}

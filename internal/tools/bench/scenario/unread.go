@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/tools/bench/monitor"
 	"github.com/readset/readset/internal/tools/bench/neighbor"
+	"github.com/readset/readset/internal/tools/bench/oracleload"
 )
 
 const (
@@ -22,6 +23,8 @@ type UnreadOptions struct {
 	Options
 	Rate     float64 // of the unread commits, per second, before they grow; 0 is that of the dispatch traffic
 	Duration time.Duration
+	// IsEmulated replaces the commits by their intents, which cost storage nothing and so reach the rates of a much larger cluster.
+	IsEmulated bool
 }
 
 // UnreadReport has a step before the growth and one after.
@@ -42,16 +45,32 @@ type UnreadStep struct {
 // RunUnread measures the CPU of servers with fixed clients, while another server takes ten times more commits that they do not read.
 func RunUnread(ctx context.Context, options UnreadOptions) (*UnreadReport, error) {
 	setDefault(&options.Rate, options.getCommitRate())
-	setDefault(&options.ServerCount, 1+divideUp(options.getSocketCount(), socketsPerServer))
-	if !(options.Rate > 0) || options.Duration < time.Second || options.ServerCount < 2 || len(options.URLs) == 1 {
-		return nil, errors.New("--rate must be positive, --duration must be at least 1s, and there must be two servers or more")
+	if !options.IsEmulated {
+		setDefault(&options.ServerCount, 1+divideUp(options.getSocketCount(), socketsPerServer))
 	}
-	return withRun(ctx, options.Options, variant{usesItems: true, reservesLastServer: true}, func(ctx context.Context, r *run) (*UnreadReport, error) {
+	switch {
+	case !(options.Rate > 0) || options.Duration < time.Second:
+		return nil, fmt.Errorf("--rate is %g and --duration is %s; they must be positive, and at least 1s", options.Rate, options.Duration)
+	case options.IsEmulated && len(options.URLs) > 0 && len(options.StorageAddresses) == 0:
+		return nil, errors.New("--emulated with --urls needs --join")
+	case !options.IsEmulated && (options.ServerCount < 2 || len(options.URLs) == 1):
+		return nil, errors.New("without --emulated there must be two servers or more")
+	}
+	load := neighbor.Load(neighbor.InsertRows)
+	unread := variant{usesItems: true, reservesLastServer: true}
+	if options.IsEmulated {
+		unread = variant{prepare: func(_ context.Context, r *run) error {
+			source, err := r.regions.NewIntentSource(r.fleet)
+			load = newEmulatedLoad(source)
+			return err
+		}}
+	}
+	return withRun(ctx, options.Options, unread, func(ctx context.Context, r *run) (*UnreadReport, error) {
 		cluster := r.getNeighborCluster()
 		cluster.URLs = cluster.URLs[len(r.listClientURLs()):]
 		report := &UnreadReport{Setup: r.setup}
 		for _, rate := range []float64{options.Rate, unreadGrowthFactor * options.Rate} {
-			step, err := r.measureLoad(ctx, "unread", neighbor.InsertRows, cluster, rate, options.Duration)
+			step, err := r.measureLoad(ctx, "unread", load, cluster, rate, options.Duration)
 			if err != nil {
 				return nil, err
 			}
@@ -79,6 +98,15 @@ func RunUnread(ctx context.Context, options UnreadOptions) (*UnreadReport, error
 		}
 		return report, nil
 	})
+}
+
+func newEmulatedLoad(source *oracleload.IntentSource) neighbor.Load {
+	return func(ctx context.Context, _ neighbor.Cluster, rate float64, duration time.Duration) (func() (neighbor.Result, error), error) {
+		commitCount, latency, err := source.OfferCommits(ctx, rate, duration)
+		return func() (neighbor.Result, error) {
+			return neighbor.Result{Answer: latency, CommitCount: int64(commitCount)}, nil
+		}, err
+	}
 }
 
 // WriteText implements Report.

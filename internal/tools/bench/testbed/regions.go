@@ -16,7 +16,9 @@ import (
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/value"
 	"github.com/readset/readset/internal/storage/placement"
+	"github.com/readset/readset/internal/tools/bench/oracleload"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
@@ -35,6 +37,7 @@ const ConfirmationPeriod = 3 * time.Second
 // Regions arranges and inspects the regions that hold a fleet.
 type Regions struct {
 	client     *kvclient.Client
+	network    transport.Options
 	logger     *slog.Logger
 	keys       keyEncoder
 	partitions []workload.KeyRange
@@ -54,7 +57,7 @@ func OpenRegions(ctx context.Context, addresses []string, certsDirectory string,
 		return nil, err
 	}
 	context.AfterFunc(ctx, client.Close)
-	r := &Regions{client: client, logger: logger, partitions: fleet.ListPartitions()}
+	r := &Regions{client: client, network: network, logger: logger, partitions: fleet.ListPartitions()}
 	if r.keys, err = loadKeyEncoder(client, r.partitions); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,19 @@ func (r *Regions) SplitAtIndexes(indexes []string) error {
 		return err
 	}
 	return r.client.SplitRegions(slices.Collect(maps.Values(prefixes)), adminTimeout)
+}
+
+// NewIntentSource returns a source of checkpoints whose trucks do not exist. Their keys lie between those of the trucks of fleet.
+func (r *Regions) NewIntentSource(fleet workload.Fleet) (*oracleload.IntentSource, error) {
+	status, err := r.client.GetStatus(adminTimeout)
+	if err != nil {
+		return nil, err
+	}
+	newKey := func() []byte {
+		truck := fleet.GetDistrict(rand.IntN(fleet.DistrictCount)).GetTruckID(rand.IntN(workload.TruckCount)) + string(rune('a'+rand.IntN(26)))
+		return value.NewNumber(rand.Float64()).AppendKey(value.NewString(truck).AppendKey(slices.Clone(r.keys["checkpoints"])))
+	}
+	return &oracleload.IntentSource{Info: status.Info, Network: r.network, NewKey: newKey}, nil
 }
 
 // The layouts say which partitions of the fleet start a region, and so a Raft group.
