@@ -388,3 +388,8 @@ Seven servers had asked for 861 moves among 1,200 sockets. A busy server moved c
 It does not. One run on other machines: claim 91 / 1,925 ms, 757,636 late updates, 165,242 refusals, 16,300 first runs a second, 5.8 frames a commit, and no wrong result. A generator lagged by up to 2.7 s. Eleven servers still asked for 957 moves,
 so that bound was not the whole cause; it stays, since a target with a backlog cannot help. The servers used 2.9 to 3.9 of their 8 cores while mutations waited 0.3 to 1.2 s for admission. So the next question is why a server with idle cores
 is late at all. The candidates are its mutexes, the tunnel's share of its cores, and stolen time; a run with moves turned off would separate cause from effect.
+
+## Fifth pass
+
+**Question.** Why is a server of the whole fleet late while it has idle cores? A third of the fleet does not show it, and one machine has neither 60 stores nor the cost of a packet.
+The run uses a build whose servers never move clients, and records execution traces, and the CPU time of each machine by second.
