@@ -393,3 +393,19 @@ is late at all. The candidates are its mutexes, the tunnel's share of its cores,
 
 **Question.** Why is a server of the whole fleet late while it has idle cores? A third of the fleet does not show it, and one machine has neither 60 stores nor the cost of a packet.
 The run uses a build whose servers never move clients, and records execution traces, and the CPU time of each machine by second.
+
+One run of 30 s, with `--cache-size 3GiB`: **no collapse.** Claim 80 / 514 ms, no late update, 4 refusals, no violation in 3.9M results. The servers used 2.4 to 3.1 cores.
+So my conclusion of the fourth pass, that servers are late by themselves and moves only amplify that, was wrong: the moves caused the collapse.
+
+The p99 is mostly the machines'. The generators lagged by 232 ms at p99, and lost up to 4.9 of their 8 cores to their hosts; servers lost 0.1 to 2.5, and the oracle's machine 1.2 of 4. On five
+such machines at scale 0.03 to 0.04, the claim's p50 went from 22 to 108 ms between runs while one busy core's machine lost 0.5 to 5 cores. Two threads a process instead of eight did not help (22 and 45 ms against 27 and 29).
+The first touch of memory costs 2.6 s a GiB there, and 0.4 s once the host has backed it.
+
+| Step, by the nodes' histograms | p50, at most | p90, at most |
+|---|---|---|
+| Round trip | 6 ms | 13 ms |
+| Timestamp | 26 ms | 51 ms |
+| Replication | 6 ms | 13 ms |
+| A server fetches a value | 13 ms | 51 ms |
+
+Three quarters of all waiting for mutexes was for that of the storage client: each change of a route woke every operation.
