@@ -65,6 +65,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newExpiryCommand(), newIdleCommand(),
 		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
-		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newWorkerCommand())
+		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newLargeDataCommand(), newWorkerCommand())
 	return root
 }
