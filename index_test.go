@@ -139,6 +139,16 @@ func TestAggregateGeoAndSearchIndexes(t *testing.T) {
 		sum, err := totals.Query(ctx).Gte("done").Sum("rate")
 		require.NoError(t, err)
 		require.InDelta(t, 2.5, sum, 0)
+		all := totals.Query(ctx)
+		var counts []int
+		for _, aggregation := range []readset.Aggregation[offer]{
+			all.In("open", "done", "late"), all.In([]string{"done"}), all.Gt("done"), all.Gt("open"), all.Lt("open"), all.Lte("open"),
+		} {
+			count, err := aggregation.Count()
+			require.NoError(t, err)
+			counts = append(counts, count)
+		}
+		require.Equal(t, []int{3, 1, 2, 0, 1, 3}, counts)
 		_, err = byShipper.Search(ctx, "a").Gt("open").First()
 		require.ErrorContains(t, err, "no bound")
 	})

@@ -113,6 +113,19 @@ func TestRetriesOfAnActionFollowTheClock(t *testing.T) {
 	require.Empty(t, server.ListJobs())
 }
 
+func TestRunActionReturnsItsResultOrError(t *testing.T) {
+	t.Parallel()
+	server := readsettest.Start(t, newApp())
+	_, err := readsettest.RunAction[string](server.AsAdmin(), "app:relay", delayArguments{})
+	require.ErrorContains(t, err, "function_error")
+	server.SetVariable("NAME", "cleo")
+	jobID, err := readsettest.RunAction[string](server.AsAdmin(), "app:relay", delayArguments{})
+	require.NoError(t, err)
+	jobs := server.ListJobs()
+	require.Len(t, jobs, 1)
+	require.Equal(t, jobs[0].ID, jobID)
+}
+
 func TestRecurringJobRunsAtEachOccurrence(t *testing.T) {
 	t.Parallel()
 	app := newApp()
