@@ -44,6 +44,7 @@ func (s *startedCommit) finishIfCommitted() {
 	}
 	s.now, s.result, s.started = c.host.Now(), result, nil
 	s.adaptTimeouts()
+	c.feed.endOwnCommit(s.own, result.Timestamp, s.now)
 	s.recordOutcome(s.transaction, result, nil)
 	s.release()
 	c.finishedCommits = append(c.finishedCommits, s)

@@ -65,7 +65,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c.dispatcher = newDispatcher(c.router)
 	c.stampSource = newStampSource(c.dispatcher)
 	c.feed = newFeed(c.router, c.stampSource)
-	c.committer = newCommitter(c.dispatcher, c.stampSource, options)
+	c.committer = newCommitter(c.dispatcher, c.stampSource, c.feed, options)
 	c.admin = &admin{dispatcher: c.dispatcher, stamps: c.stampSource}
 	c.flusher = batch.NewFlusher(h, func() {
 		c.oracle.Flush(h.Now())

@@ -40,15 +40,16 @@ var errMisrouted = errors.New("transaction was sent to a former leader")
 type committer struct {
 	*dispatcher
 	stamps                                      *stampSource
+	feed                                        *feed
 	maxPartItemCount, maxListedParticipantCount int
 	// extraPrepareTimeouts has the nodes that answer slowly. A timeout shrinks when its node is fast again.
 	extraPrepareTimeouts map[*node]time.Duration
 	finishedCommits      []*startedCommit // their callers are told once the mutex is released
 }
 
-func newCommitter(d *dispatcher, stamps *stampSource, options Options) *committer {
+func newCommitter(d *dispatcher, stamps *stampSource, feed *feed, options Options) *committer {
 	return &committer{
-		dispatcher: d, stamps: stamps, extraPrepareTimeouts: map[*node]time.Duration{},
+		dispatcher: d, stamps: stamps, feed: feed, extraPrepareTimeouts: map[*node]time.Duration{},
 		maxPartItemCount:          cmp.Or(options.MaxPartItemCount, defaultMaxPartItemCount),
 		maxListedParticipantCount: cmp.Or(options.MaxListedParticipantCount, defaultMaxListedParticipantCount),
 	}
@@ -65,6 +66,7 @@ type attempt struct {
 	doubtTime time.Duration
 	// hasNotices means that the participants with keys learn of a commit from the other participants.
 	hasNotices bool
+	own        *ownCommit // may be nil
 }
 
 // commit is one call of Commit or StartCommit.
@@ -97,6 +99,9 @@ func (m *commit) startAttempt() {
 	if m.isSent {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
 		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
+		if m.commitsAlone() {
+			m.own = m.committer.feed.beginOwnCommit(m.participants[0].parts[0].Writes)
+		}
 	}
 }
 
@@ -119,6 +124,7 @@ func (m *commit) runAttempts() (kv.CommitResult, error) {
 		if m.isSent {
 			result, err := m.awaitOutcome()
 			m.adaptTimeouts()
+			m.committer.feed.endOwnCommit(m.own, result.Timestamp, m.now)
 			if !errors.Is(err, errMisrouted) {
 				m.recordOutcome(m.transaction, result, err)
 				return result, err

@@ -35,9 +35,10 @@ type feed struct {
 	position kv.Timestamp
 	stamp    kv.Stamp // of position, from the first frame on
 
-	follower *oracleclient.Follower // not waiting while its answer waits for the observers
-	answers  feedAnswers
-	fetches  fetchTable
+	follower   *oracleclient.Follower // not waiting while its answer waits for the observers
+	answers    feedAnswers
+	fetches    fetchTable
+	ownCommits ownCommitTable
 
 	pending          kv.FeedUpdate // what all observers get next
 	answered         []*fetch      // of ranges, which are held until their commits are in an update
@@ -57,6 +58,7 @@ type observer struct {
 
 func newFeed(r *router, stamps *stampSource) *feed {
 	f := &feed{endpoint: r.endpoint, router: r, stamps: stamps, wake: r.host.NewSignal(), fetches: fetchTable{byRequestID: map[uint64]*fetch{}}}
+	f.ownCommits = ownCommitTable{byKeyHash: map[uint64]*ownCommit{}, finished: map[kv.Timestamp]kv.PackedPairs{}}
 	f.follower = oracleclient.NewFollower(stamps.oracle)
 	f.follower.IsAnswerQueued = f.answers.areQueuedAt
 	return f
@@ -90,14 +92,17 @@ func (f *feed) applyRouteChange(now time.Duration) {
 
 func (f *feed) deliverUpdates() {
 	var index *holdIndex
+	var position kv.Timestamp // of the last update
 	for f.mutex.Lock(); !f.isClosed; f.mutex.Lock() {
+		f.ownCommits.forgetObserved(position)
 		if !f.hasUpdate {
 			f.unlockAndFlush()
 			f.wake.Wait(host.Forever)
 			continue
 		}
 		observers, updates := f.observers, f.takeUpdates()
-		position, haveHoldsChanged := f.position, f.haveHoldsChanged
+		position = f.position
+		haveHoldsChanged := f.haveHoldsChanged
 		var holds []frontierHold
 		if haveHoldsChanged {
 			holds, f.haveHoldsChanged = f.listHolds(), false

@@ -76,6 +76,11 @@ func (t *fetchTable) add(f *fetch) {
 	f.index, *list = len(*list), append(*list, f)
 }
 
+func (t *fetchTable) contains(f *fetch) bool {
+	list := *t.getList(f)
+	return f.index < len(list) && list[f.index] == f
+}
+
 func (t *fetchTable) remove(f *fetch) {
 	list := *t.getList(f)
 	last := list[len(list)-1]
@@ -95,8 +100,9 @@ func (f *feed) fetchValues(requester *observer) {
 	defer f.mutex.Unlock()
 	for _, intent := range requester.requested {
 		current := &fetch{span: kv.Span{Start: intent.Key}, from: intent.Stamp.Timestamp - 1, to: intent.Stamp.Timestamp, intent: intent.Stamp, requester: requester}
-		f.fetches.add(current)
-		f.sendFetch(current, now)
+		if f.fetches.add(current); !f.awaitOwnCommit(current, now) {
+			f.sendFetch(current, now)
+		}
 	}
 	clear(requester.requested)
 	requester.requested = requester.requested[:0]
@@ -252,8 +258,11 @@ func (f *fetch) selectLockedKeys(reply *wire.ChangesReply) (keys kv.SpanSet) {
 	return keys
 }
 
+// getIntent requires that f is of a point.
+func (f *fetch) getIntent() kv.Intent { return kv.Intent{Stamp: f.intent, Key: f.span.Start} }
+
 func newFetchedValue(f *fetch, reply *wire.ChangesReply) kv.FetchedValue {
-	fetched := kv.FetchedValue{Intent: kv.Intent{Stamp: f.intent, Key: f.span.Start}, Outcome: kv.IntentAborted}
+	fetched := kv.FetchedValue{Intent: f.getIntent(), Outcome: kv.IntentAborted}
 	if reply.IsReset {
 		fetched.Outcome = kv.IntentUnknown
 	}

@@ -11,6 +11,7 @@ type metrics struct {
 	unknownOutcomes     prometheus.Counter
 	readRanges          prometheus.Counter
 	valueFetches        prometheus.Counter
+	ownValues           prometheus.Counter
 	feedGaps            prometheus.Counter
 	feedResets          prometheus.Counter
 	unreachableNodes    prometheus.Gauge
@@ -28,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		unknownOutcomes:     newCounter("unknown_outcomes_total", "Commit attempts whose outcome was not learned."),
 		readRanges:          newCounter("read_ranges_total", "Ranges read from storage nodes."),
 		valueFetches:        newCounter("value_fetches_total", "Values fetched for the intents on cached keys."),
+		ownValues:           newCounter("own_values_total", "Those of the fetched values that came from a commit of this process, without a request."),
 		feedGaps:            newCounter("feed_gaps_total", "Times that the oracle lacked intents, and every leader was asked for its changes."),
 		feedResets:          newCounter("feed_resets_total", "Spans on which commits may have been missed."),
 		unreachableNodes: factory.NewGauge(prometheus.GaugeOpts{
