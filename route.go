@@ -16,7 +16,7 @@ import (
 // "POST /telematics", or a method and a prefix, such as "GET /photos/*". A GET route also answers HEAD.
 //
 // The request's body is as it was sent. The response is sent once handler has returned, or a status of 500 if it fails.
-func HTTPAction(app *App, pattern string, handler func(*ActionContext, http.ResponseWriter, *http.Request) error) {
+func HTTPAction(app *App, pattern string, handler func(*ActionContext, http.ResponseWriter, *http.Request) error, options ...RouteOption) {
 	method, path, _ := strings.Cut(pattern, " ")
 	path, isPrefix := strings.CutSuffix(path, "*")
 	name, err := function.NewRouteName(method, path, isPrefix)
@@ -38,6 +38,17 @@ func HTTPAction(app *App, pattern string, handler func(*ActionContext, http.Resp
 		exchange.Status, exchange.ResponseHeader, exchange.ResponseBody = cmp.Or(response.status, http.StatusOK), response.header, response.body
 		return []byte("null"), nil
 	}}
+	for _, option := range options {
+		option(&app.functions[name].policy)
+	}
+}
+
+// RouteOption is an option of HTTPAction.
+type RouteOption func(*function.ActionPolicy)
+
+// AllowAnonymous lets callers without a token reach a route under --require-identity. The handler must check them, as by a signature.
+func AllowAnonymous() RouteOption {
+	return func(policy *function.ActionPolicy) { policy.AllowsAnonymous = true }
 }
 
 // bufferedResponse implements http.ResponseWriter.

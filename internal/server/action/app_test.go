@@ -149,7 +149,7 @@ func addRoutes(app *readset.App) {
 		count, err := readset.RunMutation[float64](ctx, "app:increment", idArguments{id}, readset.IdempotencyKey(id))
 		fmt.Fprint(writer, count)
 		return err
-	})
+	}, readset.AllowAnonymous())
 	for _, prefix := range []string{"/files/", "/files/old/"} {
 		readset.HTTPAction(app, "GET "+prefix+"*", func(ctx *readset.ActionContext, writer http.ResponseWriter, request *http.Request) error {
 			subject, _ := ctx.GetSubject()

@@ -98,6 +98,38 @@ func TestAnotherServerTakesAnExpiredLease(t *testing.T) {
 	})
 }
 
+// A server that is frozen and then stopped leaves its job as a server that the action has crashed.
+func TestActionThatEndsItsServersIsKeptAsFailed(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	var err error
+	config.GoApp, err = newGoApp().Build()
+	require.NoError(t, err)
+	config.JobLeaseDuration = 300 * time.Millisecond
+	mock, shared, id := startMockService(t), config.Store, ""
+	for serverIndex := range 5 {
+		store := &frozenStore{Store: shared}
+		config.Store = store
+		f := startServer(t, config)
+		if serverIndex == 0 {
+			id = f.schedulePost(mock.url)
+		}
+		require.Equal(t, id, mock.receive().key)
+		store.isFrozen.Store(true)
+		f.stop()
+	}
+	config.Store = shared
+	f := startServer(t, config)
+	failed := f.waitForState(jobstore.Failed)
+	require.Contains(t, failed.Error.Message, "expired repeatedly")
+	require.Zero(t, failed.FailureCount)
+	for len(mock.requests) > 0 { // a busy machine lets further leases expire
+		mock.receive()
+	}
+	f.sendAsAdmin(http.MethodPost, job.RetryPath, fmt.Sprintf("[%q]", id))
+	mock.receive().status <- http.StatusOK
+}
+
 func TestShutdownReturnsTheLease(t *testing.T) {
 	runInBothLanguages(t, func(config *server.Config) { config.JobLeaseDuration = time.Hour }, func(f *fixture) {
 		mock := startMockService(f.T)

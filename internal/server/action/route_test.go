@@ -7,11 +7,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/servertest"
 )
 
+func requireIdentity(config *server.Config) { config.Auth.IsIdentityRequired = true }
+
+func TestRequiredIdentityAppliesToRoutes(t *testing.T) {
+	runInBothLanguages(t, requireIdentity, func(f *fixture) {
+		for _, authorization := range []string{"", "Basic dXNlcg==", "Bearer " + f.signToken("ada") + "x"} {
+			answered := f.send(http.MethodGet, "/http/files/a", "", "Authorization", authorization)
+			require.Equal(f, http.StatusUnauthorized, answered.status, authorization)
+			require.Contains(f, answered.body, "allowAnonymous")
+		}
+		for _, token := range []string{f.signToken("ada"), servertest.AdminToken} {
+			require.Equal(f, http.StatusCreated, f.send(http.MethodGet, "/http/files/a", "", "Authorization", "Bearer "+token).status)
+		}
+	})
+}
+
 func TestWebhookCommitsOnce(t *testing.T) {
-	runInBothLanguages(t, nil, func(f *fixture) {
+	runInBothLanguages(t, requireIdentity, func(f *fixture) {
 		const key, body = "key of the webhook", "\xef\xbb\xbf{ \"raw\":\t\xff\x00 }\r\n"
 		f.setVariable("WEBHOOK_KEY", key)
 		deliver := func(id, body, signature string) answer {

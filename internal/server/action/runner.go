@@ -105,6 +105,8 @@ type Request struct {
 	ID    string
 	JobID string
 	HTTP  *function.HTTPExchange // for an HTTP action
+	// IdentityErr, if set, is why the server refuses Principal. It does not apply to an HTTP action that AllowsAnonymous.
+	IdentityErr error
 
 	depth int // the number of actions that have called this one
 	logID logID
@@ -163,11 +165,8 @@ func (r *Runner) findCallee(at kv.Stamp, request *Request, allowsInternal bool) 
 	if err != nil {
 		return nil, err
 	}
-	if exchange := request.HTTP; exchange != nil {
-		if request.Function, err = function.FindRoute(program, exchange.Request.Method, exchange.GetRoutePath()); err != nil {
-			return nil, err
-		}
-		return function.FindCallable(program, request.Function, function.HTTPAction, true)
+	if request.HTTP != nil {
+		return findRouteHandler(program, request)
 	}
 	callee, err := function.FindCallable(program, request.Function, function.Action, allowsInternal)
 	if err != nil {
@@ -175,6 +174,19 @@ func (r *Runner) findCallee(at kv.Stamp, request *Request, allowsInternal bool) 
 	}
 	request.Arguments, err = callee.CanonicalizeArguments(request.Arguments)
 	return callee, err
+}
+
+func findRouteHandler(program function.Program, request *Request) (callee function.Function, err error) {
+	if request.Function, err = function.FindRoute(program, request.HTTP.Request.Method, request.HTTP.GetRoutePath()); err != nil {
+		return nil, err
+	}
+	callee, err = function.FindCallable(program, request.Function, function.HTTPAction, true)
+	if err != nil || request.IdentityErr == nil || function.GetActionPolicy(callee).AllowsAnonymous {
+		return callee, err
+	}
+	refusal := *function.ToError(request.IdentityErr)
+	refusal.Message += "; a route that checks its senders itself must declare allowAnonymous"
+	return nil, &refusal
 }
 
 // Run runs callee, a function at the stamp whose arguments are canonical, until it ends or ctx does. Call it at most once.

@@ -51,6 +51,8 @@ type ActionHost interface {
 // ActionPolicy is what an action declares about its runs. A field that is 0 takes its default.
 type ActionPolicy struct {
 	Timeout time.Duration
+	// AllowsAnonymous lets callers without an identity reach an HTTPAction on a server that requires one.
+	AllowsAnonymous bool
 	// The other fields apply to jobs. The delay after a failed attempt starts at InitialBackoff, and doubles up to MaxBackoff.
 	MaxAttemptCount            int
 	InitialBackoff, MaxBackoff time.Duration

@@ -87,7 +87,11 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 		return 0, errNotAccepting
 	}
 	// The header may hold a credential of the sender's own, which the action checks.
-	principal, _ := g.config.Authenticator.AuthenticateRequest(request)
+	principal, tokenErr := g.config.Authenticator.AuthenticateRequest(request)
+	identityErr := g.config.Authenticator.CheckCaller(principal)
+	if identityErr != nil && tokenErr != nil {
+		identityErr = tokenErr
+	}
 	caller := getCallerKey(principal, request.RemoteAddr)
 	var memory budget.Account
 	memory.Open(g.config.Memory, caller)
@@ -106,7 +110,7 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 	}
 	defer g.releaseRequest(&holder, &memory, charge)
 	exchange := &function.HTTPExchange{Request: describeRequest(request, principal), RequestBody: body}
-	outcome, err := runner.Call(action.Request{HTTP: exchange, Principal: principal, Caller: caller, Flow: memory.GetFlow()})
+	outcome, err := runner.Call(action.Request{HTTP: exchange, Principal: principal, IdentityErr: identityErr, Caller: caller, Flow: memory.GetFlow()})
 	switch {
 	case err != nil:
 		return 0, function.ToError(err)

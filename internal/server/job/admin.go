@@ -74,7 +74,7 @@ func (r *Runner) RetryJob(id string) error {
 		if job.State != jobstore.Failed && job.State != jobstore.Retrying {
 			return nil, fmt.Errorf("the job is %s; only a failed or retrying one can be retried", job.State)
 		}
-		job.State, job.DueTime, job.FailureCount = jobstore.Retrying, now, 0
+		job.State, job.DueTime, job.FailureCount, job.ExpiredLeaseCount = jobstore.Retrying, now, 0, 0
 		return &job, nil
 	})
 }

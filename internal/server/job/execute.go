@@ -44,6 +44,7 @@ type attempt struct {
 	usedRecurrences *recurrences        // in which schedule was looked up
 	clock           boundedClock        // as of the snapshot of job
 	lease           *lease              // of an action; it is valid only once the transaction has committed
+	postponed       *jobstore.Job       // likewise; see postponeJob
 }
 
 // run returns an error with outcomeRetried.
@@ -61,6 +62,8 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		a.dropLease()
 	} else if a.lease != nil {
 		result = outcomeLeased
+	} else if a.postponed != nil {
+		result = a.logFailure(function.Action, a.postponed)
 	}
 	if failure := findFailure(err); failure != nil {
 		result, err = a.commitFailure(failure)
@@ -126,7 +129,7 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	if job == nil {
 		return errJobGone
 	}
-	a.job = job
+	a.job, a.postponed = job, nil
 	if a.clock, err = a.measureClock(at); err != nil {
 		return err
 	}
@@ -259,7 +262,7 @@ func recordFailure(job jobstore.Job, failure *function.Error, hasAttemptsLeft bo
 	if hasAttemptsLeft {
 		job.State, job.DueTime = jobstore.Retrying, retryTime
 	}
-	job.FailureCount++
+	job.FailureCount, job.ExpiredLeaseCount = job.FailureCount+1, 0
 	job.Failure, job.FailureTime = failure, time.Now()
 	return job
 }

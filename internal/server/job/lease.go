@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/base/retry"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
@@ -16,6 +17,7 @@ import (
 // An action cannot run inside the transaction that dequeues it. That transaction instead leases the job: it moves the job to
 // the end of the lease, in the state Running. A second transaction stores the outcome. If the server fails in between, the job
 // becomes due as any other does, and runs again. Such an attempt is no failure of the job, since the action may not have started.
+// But the action may also be what ends its server, so the attempts that expire in a row have a limit of their own.
 
 const (
 	// A lease is renewed when half of it is left, each time for twice as long. So a short action fails over soon, and thousands
@@ -23,8 +25,13 @@ const (
 	firstLeaseDuration = 10 * time.Second
 	maxLeaseDuration   = time.Minute
 	// maxBackoffJitter spreads the retries of the jobs that one outage has failed together. It is a fraction of the delay.
-	maxBackoffJitter = 0.25
+	maxBackoffJitter     = 0.25
+	maxExpiredLeaseCount = 5
 )
+
+// errLeasesExpired is the stored failure of a job whose leases keep expiring.
+var errLeasesExpired = function.NewError(errorcode.OutcomeUnknown, "the lease of the action has expired repeatedly, because its server "+
+	"ended or lost storage during each attempt; the action may be the cause, as by a panic in another goroutine or by its memory")
 
 // errLeaseLost means that the job was canceled, or that another attempt has taken or finished it.
 var errLeaseLost = errors.New("the job was canceled, or its lease has expired")
@@ -39,7 +46,7 @@ type lease struct {
 	at          kv.Stamp
 }
 
-// listLeaseWrites sets a.lease, unless the action is recurring and its previous run is still in progress.
+// listLeaseWrites sets a.lease, unless the action is recurring and its previous run is still in progress, or it sets a.postponed.
 func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 	previous, leased, writes := a.job, *a.job, []kv.Pair(nil)
 	if a.job.State == jobstore.Recurring {
@@ -55,6 +62,13 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 			ID: a.job.GetRunID(), Function: a.job.Function, Arguments: a.job.Arguments, HasExactArguments: true, Name: a.job.Name, OccurrenceTime: a.job.DueTime,
 		}
 	}
+	if leased.LeaseID != ([16]byte{}) {
+		if leased.ExpiredLeaseCount++; leased.ExpiredLeaseCount > 1 {
+			a.dropLease()
+			a.postponed = new(a.postponeJob(leased))
+			return jobstore.ListWrites(previous, a.postponed), nil
+		}
+	}
 	if a.lease == nil {
 		reservation := a.Actions.ReserveForJob(leased.Function)
 		if reservation == nil {
@@ -65,6 +79,15 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 	leased.State, leased.DueTime, leased.LeaseID = jobstore.Running, a.getTime().Add(a.LeaseDuration), [16]byte(a.seed[:])
 	a.lease.job, a.lease.callee, a.lease.arguments, a.lease.at = leased, callee, arguments, at
 	return append(writes, jobstore.ListWrites(previous, &leased)...), nil
+}
+
+// postponeJob returns job after its lease has expired again. A random delay separates an action that ends its server from the
+// other actions that the server was running.
+func (a *attempt) postponeJob(job jobstore.Job) jobstore.Job {
+	delay := rand.N(a.LeaseDuration * time.Duration(job.ExpiredLeaseCount))
+	next := recordFailure(job, errLeasesExpired, job.ExpiredLeaseCount < maxExpiredLeaseCount, a.getTime().Add(delay))
+	next.FailureCount, next.ExpiredLeaseCount = job.FailureCount, job.ExpiredLeaseCount
+	return next
 }
 
 // dropLease releases the reservation for a lease that has not committed.
@@ -112,7 +135,7 @@ func (l *lease) deriveOutcome(job jobstore.Job, thrown *function.Error, now time
 	case nil:
 		return nil
 	case action.ErrInterrupted:
-		job.DueTime = now // ends the lease
+		job.DueTime, job.LeaseID = now, [16]byte{}
 		return &job
 	}
 	policy := function.GetActionPolicy(l.callee)

@@ -34,12 +34,13 @@ const (
 	scheduleColumn
 	occurrenceTimeColumn
 	leaseIDColumn
+	expiredLeaseCountColumn
 	columnCount
 )
 
 const (
 	recordVersion = 2
-	// leaseRecordVersion adds the state Running and the last two columns. Only a record that needs them has it.
+	// leaseRecordVersion adds the state Running and the last three columns. Only a record that needs them has it.
 	leaseRecordVersion = 3
 	// maxFailureBytes bounds the stored message, data and detail of a failure, each.
 	maxFailureBytes = 16 << 10
@@ -62,9 +63,10 @@ func (j *Job) encode() []byte {
 		return value.AppendRow(nil, fields[:])
 	}
 	fields[versionColumn] = value.NewNumber(recordVersion)
-	if j.State == Running || !j.OccurrenceTime.IsZero() {
+	if j.State == Running || !j.OccurrenceTime.IsZero() || j.ExpiredLeaseCount > 0 {
 		fields[versionColumn] = value.NewNumber(leaseRecordVersion)
 		fields[occurrenceTimeColumn], fields[leaseIDColumn] = encodeTime(j.OccurrenceTime), value.NewString(hex.EncodeToString(j.LeaseID[:]))
+		fields[expiredLeaseCountColumn] = value.NewNumber(float64(j.ExpiredLeaseCount))
 	}
 	fields[stateColumn] = value.NewString(string(j.State))
 	fields[dueTimeColumn], fields[failureTimeColumn] = encodeTime(j.DueTime), encodeTime(j.FailureTime)
@@ -144,7 +146,7 @@ func decodePair(pair kv.Pair) (*Job, error) {
 		return nil, fmt.Errorf("the lease id: %w", err)
 	}
 	copy(job.LeaseID[:], leaseID)
-	job.FailureCount = int(fields[failureCountColumn].Number)
+	job.FailureCount, job.ExpiredLeaseCount = int(fields[failureCountColumn].Number), int(fields[expiredLeaseCountColumn].Number)
 	if code := fields[codeColumn].Text; code != "" {
 		job.Failure = &function.Error{Code: errorcode.Code(code), Message: fields[messageColumn].Text, Detail: fields[detailColumn].Text}
 		if data := fields[dataColumn].Text; data != "" {

@@ -56,7 +56,9 @@ type Job struct {
 	Schedule string // of a recurring job
 	// OccurrenceTime is zero unless the job is a run of a recurring action. It is then the time at which that run was first due.
 	OccurrenceTime time.Time
-	LeaseID        [16]byte // identifies the attempt of a running job, and is zero in any other state
+	LeaseID        [16]byte // identifies the attempt of a running job, and is zero once that has ended
+	// ExpiredLeaseCount is the number of consecutive attempts that have stored no outcome.
+	ExpiredLeaseCount int
 }
 
 // GetAttemptKey returns a text that is equal in all attempts of the job, and differs between the runs of a recurring job.

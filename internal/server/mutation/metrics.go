@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "readset_mutation_duplicates_total", Help: "Mutations answered from the record of an earlier attempt.",
 		}),
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "readset_mutation_retries_total", Help: "Attempts that the server repeated.",
+			Name: "readset_mutation_retries_total", Help: "Attempts of called mutations that the server repeated.",
 		}, []string{"reason"}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "readset_mutation_failures_total", Help: "Mutations that ended in an error other than a thrown one.",

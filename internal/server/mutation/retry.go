@@ -29,7 +29,7 @@ func (x *transaction) retryAfter(err error) {
 	}
 	x.retryState, x.isConfirmation = decision.state, false
 	x.members[0].observeFailure(failure)
-	if decision.reason != "" {
+	if _, isInternal := x.members[0].operation.(*transactCall); decision.reason != "" && !isInternal {
 		x.metrics.retries.WithLabelValues(decision.reason).Inc()
 	}
 	if decision.stalled != nil {

@@ -33,11 +33,8 @@ type actionRun struct {
 	ended       chan struct{}
 }
 
-// parseActionPolicy takes the policy of a FunctionDefinition of functions.ts, or nil.
+// parseActionPolicy takes the policy of a FunctionDefinition of functions.ts.
 func parseActionPolicy(text []byte) (policy function.ActionPolicy, _ error) {
-	if text == nil {
-		return policy, nil
-	}
 	var declared struct {
 		TimeoutMs *uint32 `json:"timeoutMs"`
 		Retry     struct {

@@ -180,8 +180,10 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
 			return nil, fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
 		}
-		if declared.policy, err = parseActionPolicy(declared.Policy); err != nil {
-			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+		if declared.Policy != nil {
+			if declared.policy, err = parseActionPolicy(declared.Policy); err != nil {
+				return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+			}
 		}
 		if err := declared.parseRateLimit(); err != nil {
 			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)

@@ -12,9 +12,10 @@ import (
 // addRoutes takes the result of listRoutes in the runtime, and declares a function for each route.
 func (m *module) addRoutes(text []byte) error {
 	var routes []struct {
-		Method   string `json:"method"`
-		Path     string `json:"path"`
-		IsPrefix bool   `json:"isPrefix"`
+		Method          string `json:"method"`
+		Path            string `json:"path"`
+		IsPrefix        bool   `json:"isPrefix"`
+		AllowsAnonymous bool   `json:"allowsAnonymous"`
 	}
 	if err := json.Unmarshal(text, &routes); err != nil {
 		return fmt.Errorf("module %q: %w", m.name, err)
@@ -31,7 +32,10 @@ func (m *module) addRoutes(text []byte) error {
 		if slices.ContainsFunc(m.functions, func(other declaration) bool { return other.Name == name }) {
 			return fmt.Errorf("module %q: the route %s is declared twice", m.name, name)
 		}
-		m.functions = append(m.functions, declaration{Name: name, Kind: function.HTTPAction, Visibility: "public", Arguments: []byte(`{"type":"object","fields":[]}`)})
+		m.functions = append(m.functions, declaration{
+			Name: name, Kind: function.HTTPAction, Visibility: "public", Arguments: []byte(`{"type":"object","fields":[]}`),
+			policy: function.ActionPolicy{AllowsAnonymous: route.AllowsAnonymous},
+		})
 	}
 	return nil
 }

@@ -138,6 +138,7 @@ func (a *ActionReport) measureHanging(ctx context.Context, r *run, options Actio
 	}
 	a.merge(r.makeVerdict(findings))
 	a.addViolations(delivery)
+	a.requireAtMost("delivery p99 beside starting actions", a.Hanging.Starting.Delivery.P99, 2*time.Duration(a.Hanging.Steady.Delivery.P99))
 	a.requireAtMost("delivery p99 beside waiting actions", a.Hanging.Waiting.Delivery.P99, 2*time.Duration(a.Hanging.Steady.Delivery.P99))
 	if a.Hanging.PeakResidentMiB > a.Hanging.BudgetMiB {
 		a.MissedBounds = append(a.MissedBounds, "the servers have exceeded their memory budget")

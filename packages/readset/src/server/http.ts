@@ -12,7 +12,12 @@ export interface HttpAction {
 export type RouteMethod = "GET" | "POST" | "PUT" | "PATCH" | "DELETE" | "OPTIONS";
 
 /** The paths are relative to `/http`. A `pathPrefix` ends with "/", and the longest one that matches wins. */
-export type Route = { method: RouteMethod; handler: HttpAction } & ({ path: string } | { pathPrefix: string });
+export type Route = {
+  method: RouteMethod;
+  handler: HttpAction;
+  /** Lets callers without a token in under `--require-identity`. The handler must check them, as by a signature. */
+  allowAnonymous?: boolean;
+} & ({ path: string } | { pathPrefix: string });
 
 export interface HttpRouter {
   route(route: Route): void;
@@ -23,6 +28,7 @@ export interface RouteDefinition extends Pick<FunctionDefinition, "handler"> {
   readonly method: string;
   readonly path: string;
   readonly isPrefix: boolean;
+  readonly allowsAnonymous: boolean;
 }
 
 /** What the runtime finds as the default export of http.ts. */
@@ -45,14 +51,28 @@ export function httpRouter(...extra: []): HttpRouter {
     readsetRoutes: routes,
     route(route, ...extra: []) {
       refuseExtraArguments("route", extra);
-      const { method, path, pathPrefix, handler, ...unknownOptions } = route as Route & Record<string, unknown>;
+      const {
+        method,
+        path,
+        pathPrefix,
+        handler,
+        allowAnonymous = false,
+        ...unknownOptions
+      } = route as Route & Record<string, unknown>;
       refuseOptions("route", unknownOptions);
       const pattern = path ?? pathPrefix;
       if (typeof pattern !== "string" || (path !== undefined && pathPrefix !== undefined)) {
         throw new TypeError('a route needs either a "path" or a "pathPrefix"');
       }
       if (handler?.kind !== "httpAction") throw new TypeError(`the handler of ${pattern} must come from httpAction()`);
-      routes.push({ method: `${method}`, path: pattern, isPrefix: path === undefined, handler: handler.handler });
+      if (typeof allowAnonymous !== "boolean") throw new TypeError(`"allowAnonymous" of ${pattern} must be a boolean`);
+      routes.push({
+        method: `${method}`,
+        path: pattern,
+        isPrefix: path === undefined,
+        allowsAnonymous: allowAnonymous,
+        handler: handler.handler,
+      });
     },
   };
   return router;

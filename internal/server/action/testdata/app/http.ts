@@ -5,6 +5,7 @@ const http = httpRouter();
 http.route({
   method: "POST",
   path: "/events",
+  allowAnonymous: true,
   handler: httpAction(async (ctx, request) => {
     const body = await request.arrayBuffer();
     const secret = new TextEncoder().encode(process.env.WEBHOOK_KEY);
