@@ -22,6 +22,11 @@ type Measurement struct {
 	// PlainWriteUs and IndexedWriteUs are the CPU time of all nodes for a commit that updates one row, without subscriptions.
 	PlainWriteUs   float64 `json:"plainWriteUs"`
 	IndexedWriteUs float64 `json:"indexedWriteUs"`
+	// PlainRowUs and IndexedRowUs are the same for each row of a commit of 500 rows.
+	PlainRowUs   float64 `json:"plainRowUs"`
+	IndexedRowUs float64 `json:"indexedRowUs"`
+	// RestartMs lasts from the start of a server's process to its first answer, after the writes.
+	RestartMs float64 `json:"restartMs"`
 }
 
 // Report is the result of a run in which every checked result was right.
@@ -33,9 +38,11 @@ type Report struct {
 func (r *Report) WriteText(output io.Writer) {
 	for _, m := range r.Measurements {
 		fmt.Fprintf(output, "%s: %d rows, %d subscriptions, %.0f commits/s, %.0f re-runs/s, %.0f retries, %.1f cores; "+
-			"delivery p50 %.1f, p99 %.1f ms; first result p50 %.1f, p99 %.1f ms; CPU of a write %.0f µs, without the index %.0f µs\n",
+			"delivery p50 %.1f, p99 %.1f ms; first result p50 %.1f, p99 %.1f ms, after a restart %.0f ms; "+
+			"CPU with and without the index: %.0f and %.0f µs a commit, %.1f and %.1f µs a row of a batch\n",
 			m.Workload, m.RowCount, m.SubscriptionCount, m.CommitsPerSecond, m.RerunsPerSecond, m.RetryCount, m.CPUCores,
-			m.DeliveryP50Ms, m.DeliveryP99Ms, m.FirstResultP50Ms, m.FirstResultP99Ms, m.IndexedWriteUs, m.PlainWriteUs)
+			m.DeliveryP50Ms, m.DeliveryP99Ms, m.FirstResultP50Ms, m.FirstResultP99Ms, m.RestartMs,
+			m.IndexedWriteUs, m.PlainWriteUs, m.IndexedRowUs, m.PlainRowUs)
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	// These are at scale 1.
 	rowCount               = 1_000_000
 	subscriptionsPerSecond = 500
+	probesPerSecond        = 100
 	costWritesPerSecond    = 2000
 
 	connectionCount = 16
@@ -67,10 +68,11 @@ type trial struct {
 	Options
 	*workload
 	history
-	clients     []*client.Client
-	monitor     *monitor.Monitor
-	mutex       sync.Mutex // guards the deliveries of the subscribers
-	measurement Measurement
+	clients            []*client.Client
+	monitor            *monitor.Monitor
+	mutex              sync.Mutex // guards the deliveries of the subscribers, and firstResultLatency
+	firstResultLatency checker.Distribution
+	measurement        Measurement
 }
 
 func (t *trial) runOnNewCluster(ctx context.Context) error {
@@ -109,7 +111,27 @@ func (t *trial) runOnNewCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return t.measureRestart(ctx, cluster.Servers[0])
+}
+
+// measureRestart times the start of a server, up to its first answer to a query of the workload.
+func (t *trial) measureRestart(ctx context.Context, server *localcluster.Node) error {
+	server.Kill()
+	startTime := time.Now()
+	if err := server.Start(); err != nil {
+		return err
+	}
+	if err := server.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	connection, err := client.New(client.Options{URLs: []string{server.URL}})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_, err = connection.Query(ctx, "loads:"+t.name, t.subscribers[0].query)
+	t.measurement.RestartMs = 1000 * time.Since(startTime).Seconds()
+	return err
 }
 
 // sendWrites makes the writes of newWrite at a constant rate, whatever their latency, until isDone. It returns them by timestamp.
@@ -142,27 +164,6 @@ func waitUntilDue(startTime time.Time, number int, ratePerSecond float64) time.T
 
 func getCPUSeconds(usage monitor.Usage) float64 {
 	return usage.Storage.CPUSeconds + usage.Servers.CPUSeconds
-}
-
-// measureWriteCosts precedes loadRows, whose compactions would add to it. loadRows overwrites its rows.
-func (t *trial) measureWriteCosts(ctx context.Context) error {
-	measure := func(table string) (float64, error) {
-		updatedCount := min(costWritesPerSecond, t.rowCount)
-		if _, err := t.clients[0].Mutate(ctx, "loads:put", write{Table: table, Count: updatedCount}); err != nil {
-			return 0, err
-		}
-		before, endTime := t.monitor.ReadUsage(ctx), time.Now().Add(t.Duration/4)
-		newWrite := func(number int) write {
-			return write{Table: table, ID: number % updatedCount, Count: 1, Version: number, IsUpdate: true}
-		}
-		commits, err := t.sendWrites(ctx, costWritesPerSecond, newWrite, func() bool { return time.Now().After(endTime) })
-		return 1e6 * (getCPUSeconds(t.monitor.ReadUsage(ctx)) - getCPUSeconds(before)) / float64(len(commits)), err
-	}
-	_, warmupErr := measure(plainTable)
-	var plainErr, indexedErr error
-	t.measurement.PlainWriteUs, plainErr = measure(plainTable)
-	t.measurement.IndexedWriteUs, indexedErr = measure(t.name)
-	return cmp.Or(warmupErr, plainErr, indexedErr)
 }
 
 func (t *trial) loadRows(ctx context.Context) error {
@@ -214,7 +215,7 @@ func (t *trial) measureSubscriptions(ctx context.Context) error {
 	subscribeErr := t.subscribeAll()
 	before := t.monitor.ReadUsage(ctx)
 	t.measurementTime = time.Now()
-	time.Sleep(t.Duration)
+	subscribeErr = errors.Join(subscribeErr, t.probeFirstResults(ctx))
 	after, seconds := t.monitor.ReadUsage(ctx), time.Since(t.measurementTime).Seconds()
 	isDone.Store(true)
 	if err := errors.Join(subscribeErr, writer.Wait()); err != nil {
@@ -260,6 +261,43 @@ func (t *trial) subscribeAll() error {
 	return nil
 }
 
+// probeFirstResults opens further subscriptions for Duration, and closes each after its first result. The lasting subscriptions of a
+// workload can be too few, and start in too short a time, for a percentile.
+func (t *trial) probeFirstResults(ctx context.Context) error {
+	var probes errgroup.Group
+	random, startTime := newRandom(0, -6), time.Now()
+	for number := 1; time.Since(startTime) < t.Duration && ctx.Err() == nil; number++ {
+		var query selector
+		if t.drawSelector != nil {
+			query = t.drawSelector(random, t.rowCount)
+		}
+		waitUntilDue(startTime, number, probesPerSecond)
+		probes.Go(func() error {
+			updates, sendTime := make(chan struct{}), time.Now()
+			notify := sync.OnceFunc(func() { close(updates) })
+			subscription, err := t.clients[number%connectionCount].Subscribe("loads:"+t.name, query, func(update client.Update) {
+				if update.Kind == client.Changed {
+					notify()
+				}
+			})
+			if err != nil {
+				return err
+			}
+			defer subscription.Close()
+			select {
+			case <-updates:
+			case <-time.After(settleTimeout):
+				return fmt.Errorf("the subscription to %+v has no result after %v", query, settleTimeout)
+			}
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.firstResultLatency.Record(time.Since(sendTime))
+			return nil
+		})
+	}
+	return probes.Wait()
+}
+
 // waitForLastResults returns once each subscription has the value of a fresh query.
 func (t *trial) waitForLastResults(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
@@ -294,15 +332,14 @@ func (t *trial) checkResults(ctx context.Context) error {
 	} else {
 		err = t.checkRows(t.workload)
 	}
-	var firstResultLatency checker.Distribution
 	for _, current := range t.subscribers {
-		firstResultLatency.Record(current.deliveries[0].arrivalTime.Sub(current.startTime))
+		t.firstResultLatency.Record(current.deliveries[0].arrivalTime.Sub(current.startTime))
 	}
 	getMs := func(latency *checker.Distribution, percent float64) float64 {
 		return latency.GetPercentile(percent).Seconds() * 1000
 	}
 	m := &t.measurement
 	m.DeliveryP50Ms, m.DeliveryP99Ms = getMs(&t.deliveryLatency, 50), getMs(&t.deliveryLatency, 99)
-	m.FirstResultP50Ms, m.FirstResultP99Ms = getMs(&firstResultLatency, 50), getMs(&firstResultLatency, 99)
+	m.FirstResultP50Ms, m.FirstResultP99Ms = getMs(&t.firstResultLatency, 50), getMs(&t.firstResultLatency, 99)
 	return err
 }
