@@ -3,6 +3,7 @@
 package fold
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,15 +26,16 @@ import (
 const (
 	pollInterval = 50 * time.Millisecond
 	// MinDeltaCount is the number of deltas in an index that is worth a transaction. Fewer stay.
-	MinDeltaCount = 64
-	maxDeltaCount = 2048
-	maxBatchBytes = 256 << 10 // the totals of all prefixes have up to 17 times as much
+	MinDeltaCount         = 64
+	maxDeltaCount         = 2048
+	maxBatchBytes         = 256 << 10 // the totals of all prefixes have up to 17 times as much
+	defaultGenerationSize = 16_384
 	// backoffDelay is the least pause after a failure, or after another server has folded the same deltas. So one server does most of the work.
 	backoffDelay   = time.Second
 	storageTimeout = 10 * time.Second
 )
 
-// errSuperseded means that the deltas or the catalog version have changed since the deltas were listed.
+// errSuperseded means that the deltas, their slot or the catalog version have changed since the deltas were listed.
 var errSuperseded = errors.New("superseded")
 
 // Config holds the dependencies of a Folder. Registerer may be nil.
@@ -44,6 +46,9 @@ type Config struct {
 	GetSchema  func(at kv.Stamp) (*schema.Schema, error)
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// GenerationSize is the number of folded deltas that is worth a new generation, which runs every subscriber of the index again.
+	// 0 selects the default.
+	GenerationSize int
 }
 
 // Folder folds the aggregate indexes of the current schema, also those that are being backfilled.
@@ -81,52 +86,93 @@ func (f *Folder) Run(ctx context.Context) {
 
 // maintainIndex returns when ctx or catalogVersion ends.
 func (f *Folder) maintainIndex(ctx context.Context, kind *aggregate.Kind, catalogVersion uint64) {
-	snapshot := f.config.Cache.NewSnapshot()
+	task := indexTask{Folder: f, kind: kind, catalogVersion: catalogVersion, snapshot: f.config.Cache.NewSnapshot()}
 	for delay := rand.N(pollInterval); sleep(ctx, delay); {
 		at := f.config.Store.GetNewestStamp()
 		if at.CatalogVersion != catalogVersion {
 			return
 		}
-		keys, hasMore, err := listDeltas(snapshot, at, kind)
-		if err == nil && (hasMore || len(keys) >= MinDeltaCount) {
-			err = f.foldDeltas(kind, keys, catalogVersion)
-		}
-		switch {
-		case err != nil:
-			f.config.Logger.Debug("deltas were not folded", "index", kind.String(), "error", err)
-			delay = backoffDelay + rand.N(backoffDelay)
-		case hasMore:
-			delay = 0
-		default:
-			delay = pollInterval
+		delay = pollInterval
+		for slotIndex := range aggregate.SlotCount {
+			hasMore, err := task.maintainSlot(at, slotIndex)
+			if err != nil {
+				f.config.Logger.Debug("deltas were not folded", "index", kind.String(), "error", err)
+				delay = backoffDelay + rand.N(backoffDelay)
+				break
+			} else if hasMore {
+				delay = 0
+			}
 		}
 	}
 }
 
-// listDeltas reads outside the transaction, which thus conflicts with no new delta. It also keeps the deltas in the cache, so that
-// no query makes storage skip the deleted ones.
-func listDeltas(snapshot *cache.Snapshot, at kv.Stamp, kind *aggregate.Kind) (keys [][]byte, hasMore bool, err error) {
-	snapshot.Begin(cache.Options{At: at, Timeout: storageTimeout})
-	defer snapshot.End()
-	byteCount := 0
-	err = snapshot.Scan(kind.GetDeltaSpan(), false, maxDeltaCount, func(key, delta []byte) bool {
-		keys, byteCount = append(keys, key), byteCount+len(key)+len(delta)
-		hasMore = len(keys) == maxDeltaCount || byteCount >= maxBatchBytes
-		return !hasMore
-	})
-	return keys, hasMore, err
+// indexTask is the state of maintainIndex.
+type indexTask struct {
+	*Folder
+	kind           *aggregate.Kind
+	catalogVersion uint64
+	snapshot       *cache.Snapshot
+	// foldedCounts has the deltas of each slot's generation that this server has folded.
+	foldedCounts [aggregate.SlotCount]int
+	generations  [aggregate.SlotCount]uint32
 }
 
-func (f *Folder) foldDeltas(kind *aggregate.Kind, keys [][]byte, catalogVersion uint64) error {
-	_, err := f.config.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		if at.CatalogVersion != catalogVersion { // which may have dropped the index
+// maintainSlot folds some deltas of a slot, or advances it.
+func (t *indexTask) maintainSlot(at kv.Stamp, slotIndex int) (hasMore bool, _ error) {
+	slot, keys, hasMore, err := t.listDeltas(at, slotIndex)
+	if err != nil {
+		return false, err
+	}
+	if t.generations[slotIndex] != slot.Generation {
+		t.generations[slotIndex], t.foldedCounts[slotIndex] = slot.Generation, 0
+	}
+	switch {
+	case hasMore || len(keys) >= MinDeltaCount || slot.IsDraining && len(keys) > 0:
+		err = t.transact(func(snapshot function.Snapshot) ([]kv.Pair, error) { return ListWrites(snapshot, t.kind, keys) })
+		if err == nil {
+			t.foldedCount.Add(float64(len(keys)))
+			t.foldedCounts[slotIndex] += len(keys)
+		}
+	case aggregate.IsSlotIdle(slotIndex, at.Timestamp) && (slot.IsDraining || t.foldedCounts[slotIndex] >= cmp.Or(t.config.GenerationSize, defaultGenerationSize)):
+		// A draining generation that is empty at one stamp stays empty, so the transaction need not read it.
+		err = t.transact(func(snapshot function.Snapshot) ([]kv.Pair, error) {
+			stored, err := t.kind.ReadSlot(snapshot.Get, slotIndex)
+			if err == nil && stored != slot {
+				err = errSuperseded
+			}
+			return []kv.Pair{{Key: t.kind.GetSlotKey(slotIndex), Value: slot.Advance().Encode()}}, err
+		})
+	}
+	return hasMore, err
+}
+
+// listDeltas returns a slot and the first keys of its deltas. It reads outside the transaction, which thus conflicts with no new
+// delta. It also keeps the deltas in the cache.
+func (t *indexTask) listDeltas(at kv.Stamp, slotIndex int) (slot aggregate.Slot, keys [][]byte, hasMore bool, err error) {
+	t.snapshot.Begin(cache.Options{At: at, Timeout: storageTimeout})
+	defer t.snapshot.End()
+	slot, err = t.kind.ReadSlot(t.snapshot.Get, slotIndex)
+	byteCount := 0
+	for _, generation := range slot.AppendGenerations(nil) {
+		if err != nil || hasMore {
+			break
+		}
+		err = t.snapshot.Scan(t.kind.GetDeltaSpan(generation), false, maxDeltaCount, func(key, delta []byte) bool {
+			keys, byteCount = append(keys, key), byteCount+len(key)+len(delta)
+			hasMore = len(keys) == maxDeltaCount || byteCount >= maxBatchBytes
+			return !hasMore
+		})
+	}
+	return slot, keys, hasMore, err
+}
+
+func (t *indexTask) transact(body func(function.Snapshot) ([]kv.Pair, error)) error {
+	_, err := t.config.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		if at.CatalogVersion != t.catalogVersion { // which may have dropped the index
 			return nil, errSuperseded
 		}
-		return ListWrites(snapshot, kind, keys)
+		return body(snapshot)
 	})
-	if err == nil {
-		f.foldedCount.Add(float64(len(keys)))
-	}
 	return err
 }
 

@@ -1,7 +1,6 @@
 package fold_test
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/fold"
+	"github.com/readset/readset/internal/server/index/aggregate"
 )
 
 type load struct {
@@ -47,37 +47,72 @@ func buildApp(isIndexed bool) *readset.App {
 	return app
 }
 
+// startFolders starts three folders for an index that has been backfilled with the first batch of rows.
+func startFolders(t *testing.T, store kv.Store) (*catalogtest.Node, *aggregate.Kind) {
+	putRows(t, catalogtest.StartApp(t, store, buildApp(false)), 0)
+	node := catalogtest.StartApp(t, store, buildApp(true))
+	var folders sync.WaitGroup
+	t.Cleanup(folders.Wait)
+	for range 3 {
+		config := fold.Config{Store: store, Cache: node.Cache, Transactor: node.Transactor, GetSchema: node.GetSchema, Logger: slog.New(slog.DiscardHandler), GenerationSize: 200}
+		folders.Go(func() { fold.New(config).Run(t.Context()) })
+	}
+	tables, err := node.GetSchema(store.GetNewestStamp())
+	require.NoError(t, err)
+	return node, tables.ListAggregates()[0]
+}
+
+func putRows(t *testing.T, node *catalogtest.Node, batchIndex int) {
+	node.MustCall(t, "loads:put", fmt.Sprintf(`{"id":%d,"depot":0}`, 50*batchIndex))
+}
+
+func requireCounts(t *testing.T, node *catalogtest.Node, batchCount int) {
+	require.Equal(t, fmt.Sprintf("[%d,%d]", 50*batchCount, batchCount), node.MustCall(t, "loads:count", "{}"))
+}
+
+func readPairs(t *testing.T, store kv.Store, span kv.Span) []kv.Pair {
+	results, err := store.Read(store.GetNewestStamp(), []kv.ReadRange{{Span: span}}, time.Second)
+	require.NoError(t, err)
+	return results[0].Pairs
+}
+
 func TestFoldersKeepTotalsExactAndLeaveFewKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore(host.NewSystem())
-		putRows := func(node *catalogtest.Node, batchIndex int) {
-			node.MustCall(t, "loads:put", fmt.Sprintf(`{"id":%d,"depot":0}`, 50*batchIndex))
-		}
-		putRows(catalogtest.StartApp(t, store, buildApp(false)), 0)
-		node := catalogtest.StartApp(t, store, buildApp(true))
-		var folders sync.WaitGroup
-		defer folders.Wait()
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		for range 3 {
-			config := fold.Config{Store: store, Cache: node.Cache, Transactor: node.Transactor, GetSchema: node.GetSchema, Logger: slog.New(slog.DiscardHandler)}
-			folders.Go(func() { fold.New(config).Run(ctx) })
-		}
+		node, kind := startFolders(t, store)
 		for batchIndex := 1; batchIndex < 80; batchIndex++ {
-			putRows(node, batchIndex)
+			putRows(t, node, batchIndex)
 			if batchIndex > 50 { // after a backlog of several transactions
 				time.Sleep(20 * time.Millisecond)
-				require.Equal(t, fmt.Sprintf("[%d,%d]", 50*(batchIndex+1), batchIndex+1), node.MustCall(t, "loads:count", "{}"))
+				requireCounts(t, node, batchIndex+1)
 			}
 		}
 		time.Sleep(5 * time.Second)
-		at := store.GetNewestStamp()
-		tables, err := node.GetSchema(at)
-		require.NoError(t, err)
-		kind := tables.ListAggregates()[0]
-		results, err := store.Read(at, []kv.ReadRange{{Span: kind.GetDeltaSpan()}, {Span: kind.GetMarkerSpan()}}, time.Second)
-		require.NoError(t, err)
-		require.Less(t, len(results[0].Pairs), fold.MinDeltaCount)
-		require.Empty(t, results[1].Pairs)
+		for generation := range uint32(aggregate.SlotCount) {
+			require.Less(t, len(readPairs(t, store, kind.GetDeltaSpan(generation))), fold.MinDeltaCount)
+		}
+		require.Empty(t, readPairs(t, store, kind.GetMarkerSpan()))
+	})
+}
+
+func TestReadsLeaveTheGenerationOfManyFoldedDeltas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewStore(host.NewSystem())
+		node, kind := startFolders(t, store)
+		const batchCount = 20
+		usedSlot := aggregate.FindWritableSlot(store.GetNewestStamp().Timestamp)
+		for batchIndex := 1; batchIndex < batchCount; batchIndex++ {
+			putRows(t, node, batchIndex)
+		}
+		time.Sleep(5 * time.Second)
+		putRows(t, node, batchCount) // too few deltas for a fold
+		for range 2 * aggregate.SlotPeriod / time.Second {
+			time.Sleep(time.Second)
+			requireCounts(t, node, batchCount+1)
+		}
+		expected := aggregate.Slot{Generation: uint32(usedSlot) + aggregate.SlotCount}
+		require.Equal(t, []kv.Pair{{Key: kind.GetSlotKey(usedSlot), Value: expected.Encode()}}, readPairs(t, store, kv.Span{Start: kind.GetSlotKey(usedSlot)}))
+		require.Empty(t, readPairs(t, store, kind.GetDeltaSpan(uint32(usedSlot))))
+		require.Empty(t, readPairs(t, store, kv.Span{Start: kind.GetSlotKey(1 - usedSlot)}), "a slot with few deltas stays")
 	})
 }

@@ -32,14 +32,18 @@ func (s *Session) appendDeltaWrites(pairs []kv.Pair, kind *aggregate.Kind, chang
 	if s.deltaID == (aggregate.DeltaID{}) {
 		s.deltaID = aggregate.NewDeltaID()
 	}
+	slot, err := s.readSlot(kind, aggregate.FindWritableSlot(s.call.Snapshot.GetClock().Timestamp))
+	if err != nil {
+		return nil, err
+	}
 	changes := aggregate.Changes{}
 	if isCounted {
-		if err := kind.AddRow(changes, s.deltaID, change.oldFields, -1); err != nil {
+		if err := kind.AddRow(changes, slot.Generation, s.deltaID, change.oldFields, -1); err != nil {
 			return nil, err
 		}
 	}
 	if change.fields != nil {
-		if err := kind.AddRow(changes, s.deltaID, change.fields, 1); err != nil {
+		if err := kind.AddRow(changes, slot.Generation, s.deltaID, change.fields, 1); err != nil {
 			return nil, err
 		}
 	}
@@ -56,6 +60,15 @@ func (s *Session) appendDeltaWrites(pairs []kv.Pair, kind *aggregate.Kind, chang
 		}
 	}
 	return pairs, nil
+}
+
+// readSlot does not count toward the limits of the run.
+func (s *Session) readSlot(kind *aggregate.Kind, slotIndex int) (aggregate.Slot, error) {
+	slot, err := kind.ReadSlot(s.call.Snapshot.Get, slotIndex)
+	if err != nil {
+		return slot, s.Abort(err)
+	}
+	return slot, nil
 }
 
 // Count returns the number of rows in a range of an aggregate index.
@@ -92,7 +105,15 @@ func (s *Session) readTotal(query *Query, total *aggregate.Total) error {
 	if !isAggregate {
 		return query.Index.NewTypeError()
 	}
-	totals, deltas, err := kind.ListSpans(query.Range)
+	generations := make([]uint32, 0, 2*aggregate.SlotCount)
+	for slotIndex := range aggregate.SlotCount {
+		slot, err := s.readSlot(kind, slotIndex)
+		if err != nil {
+			return err
+		}
+		generations = slot.AppendGenerations(generations)
+	}
+	totals, deltas, err := kind.ListSpans(query.Range, generations)
 	if err != nil {
 		return err
 	}

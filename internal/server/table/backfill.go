@@ -155,7 +155,11 @@ func (b *Backfill) appendDeltas(writes []kv.Pair, snapshot function.Snapshot) ([
 		if marker != nil {
 			continue
 		}
-		if err := row.kind.AddRow(changes, id, row.fields, 1); err != nil {
+		slot, err := row.kind.ReadSlot(snapshot.Get, aggregate.FindWritableSlot(snapshot.GetClock().Timestamp))
+		if err != nil {
+			return nil, err
+		}
+		if err := row.kind.AddRow(changes, slot.Generation, id, row.fields, 1); err != nil {
 			return nil, newRowViolation(b.Table, row.Value, err)
 		}
 		writes = append(writes, kv.Pair{Key: row.markerKey, Value: markerValue})

@@ -124,9 +124,20 @@ func (f *offerFixture) listKeys(span kv.Span) (keys [][]byte) {
 	return keys
 }
 
+// foldDeltas also passes the turn to the other slot, and advances a slot as the folder does.
 func (f *offerFixture) foldDeltas(isFolded func() bool) {
 	kind, _ := f.offers.Indexes[0].Kind.(*aggregate.Kind)
-	f.applyWrites(fold.ListWrites(f, kind, slices.DeleteFunc(f.listKeys(kind.GetDeltaSpan()), func([]byte) bool { return !isFolded() })))
+	for slotIndex := range aggregate.SlotCount {
+		slot, err := kind.ReadSlot(f.Get, slotIndex)
+		require.NoError(f.t, err)
+		for _, generation := range slot.AppendGenerations(nil) {
+			f.applyWrites(fold.ListWrites(f, kind, slices.DeleteFunc(f.listKeys(kind.GetDeltaSpan(generation)), func([]byte) bool { return !isFolded() })))
+		}
+		if isFolded() && (!slot.IsDraining || len(f.listKeys(kind.GetDeltaSpan(slot.AppendGenerations(nil)[0]))) == 0) {
+			f.applyWrites([]kv.Pair{{Key: kind.GetSlotKey(slotIndex), Value: slot.Advance().Encode()}}, nil)
+		}
+	}
+	f.clock.Timestamp += kv.Timestamp(aggregate.SlotPeriod.Microseconds())
 }
 
 // backfill indexes the rows in batches, some of them twice, between writes and folds.
@@ -330,9 +341,9 @@ func TestIndexTypesMatchAFullScan(t *testing.T) {
 			require.NoError(t, err)
 		}
 		f.commit(session)
-		f.foldDeltas(func() bool { return true })
+		f.foldDeltas(func() bool { return true }) // which stores both slots
 		markers := f.listKeys(f.offers.Indexes[0].Kind.(*aggregate.Kind).GetMarkerSpan())
-		require.Len(t, f.pairs, len(markers), "an emptied table leaves no entry, delta or total")
+		require.Len(t, f.pairs, len(markers)+aggregate.SlotCount, "an emptied table leaves no entry, delta or total")
 	})
 }
 
@@ -414,7 +425,7 @@ func TestWritersOfOneGroupShareNoKey(t *testing.T) {
 	for id := range 2 {
 		session := f.open(function.Mutation)
 		require.NoError(t, session.Insert(f.offers, offer{id: float64(id)}.listFields()))
-		require.Len(t, f.reads, 1, "only the row is read")
+		require.Len(t, f.reads, 2, "only the row and a slot are read, and no writer changes a slot")
 		sessions = append(sessions, session)
 	}
 	f.commit(sessions[0])

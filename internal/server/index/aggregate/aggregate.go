@@ -4,13 +4,15 @@
 // The value of a prefix is its total plus the deltas under it, and a fold does not change that. See journal/aggregate-indexes.md.
 // After the prefix of the index, the keys are:
 //
-//	field count, the first fields of a group    a total
-//	'd', all fields of a group, a DeltaID       a delta
-//	'm', a primary key                          a marker: the unfinished backfill must not count the row again
+//	field count, the first fields of a group                a total
+//	'd', a generation, all fields of a group, a DeltaID     a delta
+//	'g', 0 or 1                                             a Slot, which names the generations in use
+//	'm', a primary key                                      a marker: the unfinished backfill must not count the row again
 package aggregate
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -22,6 +24,7 @@ import (
 
 const (
 	deltaTag  = 'd'
+	slotTag   = 'g'
 	markerTag = 'm'
 )
 
@@ -37,13 +40,13 @@ func NewDeltaID() (id DeltaID) {
 // Kind implements index.Kind. Fields are those of a group, and ValueFields are summed.
 type Kind struct {
 	*index.Descriptor
-	deltas ordered.Kind
+	deltas ordered.Kind // of generation 0
 }
 
 // New returns the Kind of descriptor.
 func New(descriptor *index.Descriptor) *Kind {
 	deltas := *descriptor
-	deltas.Prefix = slices.Clip(append(slices.Clip(descriptor.Prefix), deltaTag))
+	deltas.Prefix = slices.Clip(slices.Concat(descriptor.Prefix, []byte{deltaTag}, make([]byte, generationBytes)))
 	return &Kind{descriptor, ordered.Kind{Descriptor: &deltas}}
 }
 
@@ -71,12 +74,13 @@ func (c Changes) getTotal(key []byte) *Total {
 
 // AddRow adds the row that has fields to its delta in changes if sign is 1, and subtracts it if sign is -1. A summed field that
 // is absent or null counts as 0.
-func (k *Kind) AddRow(changes Changes, id DeltaID, fields []value.Value, sign int64) error {
+func (k *Kind) AddRow(changes Changes, generation uint32, id DeltaID, fields []value.Value, sign int64) error {
 	key, err := ordered.AppendComponents(k.deltas.Prefix, k.Fields, fields)
 	if err != nil {
 		return err
 	}
 	key = append(key, id[:]...)
+	binary.BigEndian.PutUint32(key[len(k.Prefix)+1:], generation)
 	delta := changes.getTotal(key)
 	delta.Count += sign
 	for sumIndex := range k.ValueFields {
@@ -103,23 +107,25 @@ func (k *Kind) AddDelta(changes Changes, delta kv.Pair) error {
 }
 
 // ListSpans returns the spans whose values add up to the total of selected. Without a bound, the span of a total is one key.
-func (k *Kind) ListSpans(selected index.Range) (totals, deltas []kv.Span, err error) {
+func (k *Kind) ListSpans(selected index.Range, generations []uint32) (totals, deltas []kv.Span, err error) {
 	spans, err := k.deltas.AppendSpans(nil, selected)
 	fieldCount, isBounded := len(selected.Conditions), selected.Lower.Kind != index.Unbounded || selected.Upper.Kind != index.Unbounded
 	if isBounded {
 		fieldCount++
 	}
 	convertKey := func(deltaKey []byte) []byte {
-		key := slices.Clone(deltaKey)
-		key[len(k.Prefix)] -= deltaTag - byte(fieldCount) // the end of all deltas has the next tag
-		return key
+		carry := deltaKey[len(k.deltas.Prefix)-1] // the end of all deltas has the next generation
+		return slices.Concat(k.Prefix, []byte{byte(fieldCount) + carry}, deltaKey[len(k.deltas.Prefix):])
 	}
 	for _, span := range spans {
 		total := kv.Span{Start: convertKey(span.Start)}
 		if isBounded {
 			total.End = convertKey(span.End)
 		}
-		totals, deltas = append(totals, total), append(deltas, span.Span)
+		totals = append(totals, total)
+		for _, generation := range generations {
+			deltas = append(deltas, k.moveSpan(span.Span, generation))
+		}
 	}
 	return totals, deltas, err
 }
@@ -133,8 +139,10 @@ func (k *Kind) FindSum(name string) (int, error) {
 	return sumIndex, nil
 }
 
-// GetDeltaSpan returns the keys of all deltas.
-func (k *Kind) GetDeltaSpan() kv.Span { return k.deltas.GetSpan() }
+// GetDeltaSpan returns the keys of the deltas of a generation.
+func (k *Kind) GetDeltaSpan(generation uint32) kv.Span {
+	return k.moveSpan(k.deltas.GetSpan(), generation)
+}
 
 // GetMarkerKey returns the key of the marker of a row.
 func (k *Kind) GetMarkerKey(primaryKey []byte) []byte {
