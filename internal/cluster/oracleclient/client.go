@@ -26,8 +26,13 @@ const (
 	maxGrantResendInterval = 800 * time.Millisecond
 	// The stores share clusterBatchCount requests in flight, which bounds the packets that the oracle gets in a round
 	// trip. Each has at least one, and at most maxInFlightCount.
-	clusterBatchCount = 60
+	clusterBatchCount = 24
 	maxInFlightCount  = 4
+	// A long round trip would make a caller wait for a whole request before its own. So a further request may overlap one
+	// that is minOverlapDelay old, as long as all stores together send at most one for each clusterOverlapInterval.
+	// journal/timestamp-requests.md has the figures.
+	minOverlapDelay        = 4 * time.Millisecond
+	clusterOverlapInterval = 80 * time.Microsecond
 )
 
 // Config holds the dependencies of a Client.
@@ -60,6 +65,8 @@ type Client struct {
 	relay        relayChoice
 	relayTimeout time.Duration // see assessRelay
 	windowSize   int           // the number of batches that may be in flight
+	overlapDelay time.Duration // after the last batch, from which the next may exceed windowSize
+	flushTime    time.Duration // of the last batch
 	relayAnswers []relayAnswer
 }
 
@@ -121,6 +128,7 @@ func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
 		requesterCount, relays = cmp.Or(len(relays), requesterCount), nil
 	}
 	c.windowSize = min(max(clusterBatchCount/max(requesterCount, 1), 1), maxInFlightCount)
+	c.overlapDelay = max(time.Duration(requesterCount)*clusterOverlapInterval, minOverlapDelay)
 	c.relay.setRelays(relays, c.config.NewRequestID)
 	// A leader announces itself once it issues timestamps, which may be after a follower has named it.
 	if c.info = info; isNewTerm && info.SystemTerm >= c.leaderTerm {
@@ -196,9 +204,10 @@ func (c *Client) Flush(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.askSpareWitnesses(now)
-	if len(c.next.stampCallbacks)+len(c.next.grants)+len(c.next.forwarded) == 0 || len(c.inFlight) >= c.windowSize {
+	if len(c.next.stampCallbacks)+len(c.next.grants)+len(c.next.forwarded) == 0 || !c.canSendBatch(now) {
 		return
 	}
+	c.flushTime = now
 	count, sent := min(len(c.next.stampCallbacks), MaxBatchCount-c.next.forwardedStampCount), new(c.next)
 	c.next, c.inFlight = batch{stampCallbacks: sent.stampCallbacks[count:]}, append(c.inFlight, sent)
 	sent.stampCallbacks, sent.requestID, sent.sendTime = sent.stampCallbacks[:count:count], c.config.NewRequestID(), now
@@ -206,6 +215,10 @@ func (c *Client) Flush(now time.Duration) {
 		sent.relayAddress = c.relay.address
 	}
 	c.sendBatch(sent, false)
+}
+
+func (c *Client) canSendBatch(now time.Duration) bool {
+	return len(c.inFlight) < c.windowSize || c.info != nil && len(c.inFlight) < maxInFlightCount && now-c.flushTime >= c.overlapDelay
 }
 
 // Tick repeats what may have been lost. Call it every few tens of milliseconds, before Flush.

@@ -226,6 +226,17 @@ func TestRequestsAreBoundedInSizeAndNumber(t *testing.T) {
 	require.Equal(t, slices.Repeat([]*wire.TimestampsRequest{{Count: MaxBatchCount}}, maxInFlightCount), c.toLeader)
 }
 
+func TestRequestsOverlapASlowRequestAtABoundedRate(t *testing.T) {
+	for storeCount, delay := range map[uint64]time.Duration{clusterBatchCount: minOverlapDelay, 100: 100 * clusterOverlapInterval} {
+		c := newTestClient("", storeCount)
+		for step := range 4 * maxInFlightCount {
+			c.RequestStamp(c.record)
+			c.Flush(time.Duration(step) * delay / 2)
+			require.Len(t, c.toLeader, min(1+step/2, maxInFlightCount), "%d stores, step %d", storeCount, step)
+		}
+	}
+}
+
 func TestFenceServesOnlyReadsAtOrBelowItsStamp(t *testing.T) {
 	clock := &Clock{}
 	require.EqualValues(t, 50, clock.GetRequiredConfirmation(50))
