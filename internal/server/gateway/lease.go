@@ -98,9 +98,16 @@ func (l *lease) renew(now time.Duration, progress *scheduler.Progress, subscript
 	emit(l.newRenewal(now))
 }
 
-// extend is renew without the visit to each subscription. It requires isUniform, no unsent update and no hold.
-func (l *lease) extend(now time.Duration, progress *scheduler.Progress) protocol.Response {
-	l.renewalTime, l.completeTime, l.isRenewalDue = now, progress.Time, false
+// canExtend reports whether extend would leave the client most of its lease. A subscription that lags further may have to be
+// excluded, or may not be under the lease at all.
+func (l *lease) canExtend(now time.Duration, progress *scheduler.Progress, completeTime time.Duration) bool {
+	return l.isUniform && (completeTime == progress.Time || completeTime >= now-l.getDuration()/4)
+}
+
+// extend is renew without the visit to each subscription, all of which are complete through completeTime. It requires
+// canExtend, and no unsent update.
+func (l *lease) extend(now, completeTime time.Duration) protocol.Response {
+	l.renewalTime, l.completeTime, l.isRenewalDue = now, completeTime, false
 	return l.newRenewal(now)
 }
 

@@ -74,7 +74,7 @@ func TestRenewalCountsEarlierExtensions(t *testing.T) {
 	refuseNotice := func(line protocol.Response) { require.Equal(t, protocol.TypeHeartbeat, line.Type) }
 	l.renew(time.Second, &scheduler.Progress{Time: time.Second}, subscriptions, refuseNotice)
 	require.True(t, l.isUniform)
-	l.extend(time.Minute, &scheduler.Progress{Time: time.Minute})
+	l.extend(time.Minute, time.Minute)
 	s.binding.hasResult = false // as after a change of identity
 	l.renew(time.Minute+time.Second, &scheduler.Progress{Time: time.Minute + time.Second}, subscriptions, refuseNotice)
 	require.Equal(t, time.Minute, l.completeTime)

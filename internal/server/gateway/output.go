@@ -344,8 +344,9 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 	}
 	now := g.getTime()
 	if !c.isClosing && c.lease.needsRenewal(now) && (len(buffer) > maxHeaderBytes || c.lease.isRenewalDue) {
-		if progress := g.config.Scheduler.GetProgress(); c.lease.isUniform && c.firstDirty == nil && !c.holds.HasHold(progress) {
-			emit(c.lease.extend(now, progress))
+		progress := g.config.Scheduler.GetProgress()
+		if completeTime := c.holds.GetCompleteTime(progress); c.firstDirty == nil && c.lease.canExtend(now, progress, completeTime) {
+			emit(c.lease.extend(now, completeTime))
 		} else {
 			c.lease.renew(now, progress, c.subscriptions, emit)
 		}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,11 +47,36 @@ type progressHold struct {
 
 // HoldSummary spares the owner of several subscriptions a visit to each. The zero value is ready.
 type HoldSummary struct {
-	lastNumber atomic.Uint64 // the highest progressHold.lastNumber
+	mutex sync.Mutex
+	// sweeps has the holds of the last two Progress numbers. What neither holds is complete through the Time of the earlier.
+	sweeps [2]struct {
+		number       uint64
+		completeTime time.Duration // the lowest
+	}
 }
 
-// HasHold returns false only if Subscription.GetCompleteTime is at least progress.Time for all subscriptions with h in their Request.
-func (h *HoldSummary) HasHold(progress *Progress) bool { return h.lastNumber.Load() >= progress.number }
+func (h *HoldSummary) addHold(number uint64, completeTime time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if sweep := &h.sweeps[number%2]; number > sweep.number {
+		sweep.number, sweep.completeTime = number, completeTime
+	} else {
+		sweep.completeTime = min(sweep.completeTime, completeTime)
+	}
+}
+
+// GetCompleteTime returns a time through which every subscription with h in its Request is complete, if it has a result.
+func (h *HoldSummary) GetCompleteTime(progress *Progress) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	completeTime := progress.Time
+	for _, sweep := range h.sweeps {
+		if sweep.number >= progress.number {
+			completeTime = min(completeTime, sweep.completeTime)
+		}
+	}
+	return completeTime
+}
 
 // GetCompleteTime returns a time through which the subscription is complete, if it has a result, but for the commits of the
 // last Request.MinInterval before that time. It takes no lock.
@@ -76,7 +102,7 @@ func (u *Subscription) holdProgress(last *Progress, knownTime time.Duration) {
 	u.hold.completeTime.Store(int64(knownTime))
 	u.hold.lastNumber.Store(last.number + 1)
 	if summary := u.request.Holds; summary != nil {
-		raiseTimestamp(&summary.lastNumber, last.number+1)
+		summary.addHold(last.number+1, knownTime)
 	}
 }
 

@@ -39,11 +39,17 @@ func TestHoldSummaryReportsOnlyItsOwnHolds(t *testing.T) {
 		f.subscribe(slow)
 		f.subscribe(other)
 		sleepFor(10 * time.Second)
-		require.False(t, slow.Holds.HasHold(f.GetProgress()))
+		require.Equal(t, f.GetProgress().Time, slow.Holds.GetCompleteTime(f.GetProgress()))
+		commitTime := f.host.Now()
 		f.write("a", "1")
-		sleepFor(time.Second)
-		require.True(t, slow.Holds.HasHold(f.GetProgress()))
-		require.False(t, other.Holds.HasHold(f.GetProgress()))
+		for range 10 {
+			sleepFor(2 * oracleProbePeriod)
+			require.LessOrEqual(t, slow.Holds.GetCompleteTime(f.GetProgress()), commitTime)
+			require.GreaterOrEqual(t, slow.Holds.GetCompleteTime(f.GetProgress()), commitTime-2*oracleProbePeriod)
+		}
+		require.Equal(t, f.GetProgress().Time, other.Holds.GetCompleteTime(f.GetProgress()))
+		sleepFor(2 * time.Second)
+		require.Equal(t, f.GetProgress().Time, slow.Holds.GetCompleteTime(f.GetProgress()))
 	})
 }
 
