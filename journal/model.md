@@ -73,7 +73,7 @@ about 15 minutes, and needs 19 GiB.
 | | One in two regions and one in one: 2 elections, an extra grant, one floor | 18,176,465 | Yes |
 | `feed` | 2 leaders, 2 transactions, 4 timestamps | 705,834 | |
 | | 3 leaders, 2 transactions, 5 timestamps | 57,058,283 | Yes |
-| `cache` | 3 timestamps, 1 fill in flight | 883,485 | |
+| `cache` | 3 timestamps, 1 fill in flight | 921,565 | |
 | | 3 timestamps, 2 fills | 3,533,937 | Yes |
 | | 4 timestamps, 1 fill | 20,783,581 | Yes |
 

@@ -46,6 +46,9 @@ type Store interface {
 	// one after another, so none may block for long. The feed starts at the first from other than 0. If from is 0, or the feed
 	// has passed it, the first update may reset the whole key space.
 	Follow(from Timestamp, observer func(*FeedUpdate))
+	// SetSpanFilter makes the feed ask skip about each range that a large transaction may change at a stamp, in timestamp order.
+	// If skip returns true, no observer gets those commits, and the frontier does not wait for them. skip must not block or call the Store.
+	SetSpanFilter(skip func(span Span, stamp Stamp) bool)
 }
 
 // Errors of Store. After every error of Commit but ErrOutcomeUnknown and ErrRequestExpired, the
@@ -264,7 +267,7 @@ const (
 )
 
 // Frontier is a map from keys to resolved timestamps: every commit on a key at or
-// below its resolved timestamp has been reported as an intent or a commit, or is covered by a reset.
+// below its resolved timestamp has been reported as an intent or a commit, or is covered by a reset, or was skipped by the span filter.
 type Frontier interface {
 	// Get returns the lowest resolved timestamp in span.
 	Get(span Span) Timestamp

@@ -30,6 +30,7 @@ type feed struct {
 	stamps *stampSource
 
 	observers []*observer
+	skipSpan  func(kv.Span, kv.Stamp) bool // may be nil
 	wake      host.Signal
 	// Every intent at or below position is in an update, or covered by a fetch. It is 0 until the feed starts.
 	position kv.Timestamp
@@ -78,6 +79,13 @@ func (f *feed) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	added.fetchValue = func(intent kv.Intent) { added.requested = append(added.requested, intent) }
 	f.observers = append(f.observers, added)
 	f.markUpdated()
+}
+
+// SetSpanFilter implements kv.Store.
+func (f *feed) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.skipSpan = skip
 }
 
 func (f *feed) isStarted() bool { return f.position != 0 }
@@ -209,9 +217,11 @@ func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.
 	f.pending.Intents = slices.Grow(f.pending.Intents, len(frame.Intents)/typicalIntentBytes)
 	for timestamp, spans := range kv.PackedIntents(frame.Intents).All() {
 		for span := range spans.All() {
-			switch {
+			switch stamp := (kv.Stamp{Timestamp: timestamp, CatalogVersion: to.CatalogVersion}); {
 			case span.IsPoint():
-				f.pending.Intents = append(f.pending.Intents, kv.Intent{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: to.CatalogVersion}, Key: span.Start})
+				f.pending.Intents = append(f.pending.Intents, kv.Intent{Stamp: stamp, Key: span.Start})
+			case f.skipSpan != nil && f.skipSpan(span, stamp):
+				f.metrics.skippedSpans.Inc()
 			case len(f.fetches.spans)+len(f.answered) >= maxSpanBacklog:
 				f.metrics.feedResets.Inc()
 				f.pending.Resets = append(f.pending.Resets, span)

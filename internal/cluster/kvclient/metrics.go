@@ -12,6 +12,7 @@ type metrics struct {
 	readRanges          prometheus.Counter
 	valueFetches        prometheus.Counter
 	ownValues           prometheus.Counter
+	skippedSpans        prometheus.Counter
 	feedGaps            prometheus.Counter
 	feedResets          prometheus.Counter
 	unreachableNodes    prometheus.Gauge
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		readRanges:          newCounter("read_ranges_total", "Ranges read from storage nodes."),
 		valueFetches:        newCounter("value_fetches_total", "Values fetched for the intents on cached keys."),
 		ownValues:           newCounter("own_values_total", "Those of the fetched values that came from a commit of this process, without a request."),
+		skippedSpans:        newCounter("skipped_spans_total", "Spans of large transactions whose commits were not fetched, since nothing here has read them."),
 		feedGaps:            newCounter("feed_gaps_total", "Times that the oracle lacked intents, and every leader was asked for its changes."),
 		feedResets:          newCounter("feed_resets_total", "Spans on which commits may have been missed."),
 		unreachableNodes: factory.NewGauge(prometheus.GaugeOpts{

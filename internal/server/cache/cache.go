@@ -57,6 +57,7 @@ type Cache struct {
 	points       pointTable
 	segments     *segmentTree
 	log          *commitLog
+	followed     followedSpans
 	runMemory    runMemory
 	appliedStamp atomic.Pointer[kv.Stamp] // of the last feed update that was applied
 

@@ -34,6 +34,10 @@ func (c *Cache) findWrites(span kv.Span, since kv.Timestamp) []*loggedWrite {
 }
 
 func (c *Cache) appendWrites(found []*loggedWrite, search *logSearch, span kv.Span) []*loggedWrite {
+	if floor := c.followed.follow(span); floor.Timestamp > search.since {
+		// Two writes without a key stand for the last and the first that may have been skipped.
+		found = append(found, &loggedWrite{stamp: floor, state: valueSkipped}, &loggedWrite{stamp: kv.Stamp{Timestamp: search.since + 1}, state: valueSkipped})
+	}
 	if span.IsPoint() {
 		found, _ = search.walkChain(found, span, keyLevel, c.hashKey(span.Start))
 		return found

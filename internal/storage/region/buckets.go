@@ -21,10 +21,18 @@ func (s *State) AllBuckets() iter.Seq2[kv.Span, *format.Bucket] {
 	}
 }
 
-// AppendCoveringSpans appends, for each bucket, the span from its first to its last of keys, which ascend and lie in the region.
+// AppendCoveringSpans appends, for each bucket and index, the span from its first to its last of keys, which ascend and lie in the
+// region. A server skips the spans of the indexes that it does not read.
 func (s *State) AppendCoveringSpans(spans kv.PackedSpans, keys [][]byte) kv.PackedSpans {
+	const indexPrefixBytes = 2
 	for len(keys) > 0 {
-		count, _ := slices.BinarySearchFunc(keys[1:], s.getBucketSpan(s.findBucketIndex(keys[0])).End, bytes.Compare)
+		covered := s.getBucketSpan(s.findBucketIndex(keys[0]))
+		if key := keys[0]; key[0] < kv.TablePrefix {
+			covered = covered.Intersect(kv.Span{Start: key, End: []byte{kv.TablePrefix}})
+		} else if key[0] == kv.TablePrefix && len(key) >= indexPrefixBytes {
+			covered = covered.Intersect(kv.Span{Start: key, End: kv.GetPrefixEnd(key[:indexPrefixBytes])})
+		}
+		count, _ := slices.BinarySearchFunc(keys[1:], covered.End, bytes.Compare)
 		spans = spans.Append(kv.Span{Start: keys[0], End: kv.GetSuccessor(keys[count])})
 		keys = keys[count+1:]
 	}

@@ -66,6 +66,16 @@ func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)
 	})
 }
 
+func (r *recordingStore) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
+	r.Store.SetSpanFilter(func(span kv.Span, stamp kv.Stamp) bool {
+		isSkipped := skip(span, stamp)
+		if isSkipped {
+			r.world.history.SkippedSpans = append(r.world.history.SkippedSpans, history.SkippedSpan{FeedName: r.name, Span: span, Timestamp: stamp.Timestamp})
+		}
+		return isSkipped
+	})
+}
+
 // groupLog finds the mutations that committed together, also if their server never learned so.
 type groupLog struct {
 	attempts []*commitAttempt // of several requests

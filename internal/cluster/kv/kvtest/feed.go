@@ -21,6 +21,7 @@ type feed struct {
 	deliveries      []delivery
 	isPaused        bool
 	isDelivering    bool
+	skipSpan        func(kv.Span, kv.Stamp) bool // may be nil
 }
 
 type stall struct {
@@ -86,6 +87,20 @@ func (s *Store) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	s.feed.observers = append(s.feed.observers, observer)
 	s.feed.deliveries = append(s.feed.deliveries, delivery{observer, update})
 	s.startDelivery()
+}
+
+// SetSpanFilter implements kv.Store.
+func (s *Store) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.skipSpan = skip
+}
+
+// SkipSpan asks the filter of SetSpanFilter, which the Store itself never does.
+func (s *Store) SkipSpan(span kv.Span, stamp kv.Stamp) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.feed.skipSpan(span, stamp)
 }
 
 func (s *Store) fetchValue(requester *observer, intent kv.Intent) {

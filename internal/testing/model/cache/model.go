@@ -20,22 +20,25 @@ const (
 type defect string
 
 const (
-	noHold            defect = "intent-holds-no-frontier"
-	answerReleasesAll defect = "answer-releases-lower-holds"
-	fillIgnoresLog    defect = "fill-ignores-intents"
-	logAtFillStart    defect = "fill-checks-intents-when-sent"
-	onlySkippedLogged defect = "fill-checks-only-skipped-intents"
-	fillBelowLog      defect = "fill-ignores-the-floor-of-the-log"
-	skipWithoutMark   defect = "skipped-intent-marks-no-query"
-	evictionEndsHolds defect = "eviction-ends-value-requests"
-	noCheckOnRegister defect = "registration-ignores-intents"
-	registerBelowLog  defect = "registration-ignores-the-floor-of-the-log"
-	noGapHold         defect = "gap-holds-no-frontier"
-	gapNotLogged      defect = "changes-of-a-gap-are-not-logged"
-	lockedKeyDropped  defect = "locked-key-is-asked-for-only-if-cached"
-	resetKeepsFloor   defect = "reset-keeps-the-floor-of-the-log"
-	resetKeepsEntry   defect = "reset-keeps-the-entry"
-	resetWithoutMark  defect = "reset-marks-no-query"
+	noHold              defect = "intent-holds-no-frontier"
+	answerReleasesAll   defect = "answer-releases-lower-holds"
+	fillIgnoresLog      defect = "fill-ignores-intents"
+	logAtFillStart      defect = "fill-checks-intents-when-sent"
+	onlySkippedLogged   defect = "fill-checks-only-skipped-intents"
+	fillBelowLog        defect = "fill-ignores-the-floor-of-the-log"
+	skipWithoutMark     defect = "skipped-intent-marks-no-query"
+	evictionEndsHolds   defect = "eviction-ends-value-requests"
+	noCheckOnRegister   defect = "registration-ignores-intents"
+	registerBelowLog    defect = "registration-ignores-the-floor-of-the-log"
+	noGapHold           defect = "gap-holds-no-frontier"
+	gapNotLogged        defect = "changes-of-a-gap-are-not-logged"
+	lockedKeyDropped    defect = "locked-key-is-asked-for-only-if-cached"
+	resetKeepsFloor     defect = "reset-keeps-the-floor-of-the-log"
+	resetKeepsEntry     defect = "reset-keeps-the-entry"
+	resetWithoutMark    defect = "reset-marks-no-query"
+	spanSkipKeepsFloor  defect = "skipped-span-raises-no-floor"
+	fillFollowsNothing  defect = "span-of-a-cached-key-is-skipped"
+	queryFollowsNothing defect = "span-of-a-registered-key-is-skipped"
 )
 
 // unlimited is above every timestamp.
@@ -86,6 +89,8 @@ type state struct {
 	label      uint8
 	queryPhase queryPhase
 	isChosen   bool
+	// isFollowed means that the log has been searched for the key. Until then, the span of a large transaction is skipped.
+	isFollowed bool
 }
 
 type steps = model.Steps[state]
@@ -177,6 +182,14 @@ func (p protocol) addFrameSteps(s state, steps *steps) {
 		}
 		steps.Add(next, "intent %d arrives, and is skipped", timestamp)
 	}
+	if s.intents.Contains(timestamp) && !s.isFollowed {
+		// For one key, the floor of its followed span acts like that of the log.
+		next = s
+		if next.position = timestamp; p.defect != spanSkipKeepsFloor {
+			next.raiseLogFloor(timestamp)
+		}
+		steps.Add(next, "intent %d names a span, which is skipped", timestamp)
+	}
 	for next = s; s.gap.to == 0 && next.position < p.timestampCount; {
 		next.position++
 		next.gap = gap{from: s.position, to: next.position}
@@ -251,7 +264,7 @@ func (p protocol) addFillSteps(s state, steps *steps) {
 		case logAtFillStart:
 			until = f.until
 		}
-		next.fills[index] = fill{}
+		next.fills[index], next.isFollowed = fill{}, s.isFollowed || p.defect != fillFollowsNothing
 		next.entry = entry{versions: model.NewSet(getVersion(s.commits, f.snapshot)), from: f.snapshot, until: until}
 		steps.Add(next, "the fill at %d is installed, for snapshots below %d", f.snapshot, until)
 	}
@@ -266,7 +279,7 @@ func (p protocol) addQuerySteps(s state, steps *steps) {
 			steps.Add(next, "the query runs at %d", label)
 		}
 	case running:
-		next.queryPhase = registered
+		next.queryPhase, next.isFollowed = registered, s.isFollowed || p.defect != queryFollowsNothing
 		if change := s.findNextChange(s.label, p.defect == registerBelowLog); change != unlimited && p.defect != noCheckOnRegister {
 			next.markQuery(change)
 		}

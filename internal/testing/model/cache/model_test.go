@@ -36,6 +36,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		registerBelowLog:  noMissedMark,
 		lockedKeyDropped:  exactAnswers,
 		resetWithoutMark:  noMissedMark,
+
+		spanSkipKeepsFloor:  exactAnswers,
+		fillFollowsNothing:  exactAnswers,
+		queryFollowsNothing: noMissedMark,
 	} {
 		t.Run(string(defect), func(t *testing.T) {
 			model.RequireViolation(t, protocol{timestampCount: 3, fillCount: 1, defect: defect}, expected)

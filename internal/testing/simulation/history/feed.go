@@ -28,6 +28,7 @@ func (h *History) checkFeeds(m *model) error {
 	}
 	for _, feed := range h.Feeds {
 		checker := feedChecker{history: h, model: m, feed: feed, groups: groups, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
+		checker.addSkippedSpans()
 		for _, update := range feed.Updates {
 			if err := checker.checkUpdate(update); err != nil {
 				return err
@@ -35,6 +36,23 @@ func (h *History) checkFeeds(m *model) error {
 		}
 	}
 	return nil
+}
+
+// SkippedSpan is a part of a large transaction that a server has chosen not to get.
+type SkippedSpan struct {
+	FeedName  string
+	Span      kv.Span
+	Timestamp kv.Timestamp
+}
+
+func (c *feedChecker) addSkippedSpans() {
+	for _, skipped := range c.history.SkippedSpans {
+		for _, key := range c.model.keys {
+			if skipped.FeedName == c.feed.Name && skipped.Span.Contains(key) {
+				c.delivered[feedEvent{string(key), skipped.Timestamp}] = true
+			}
+		}
+	}
 }
 
 type feedChecker struct {

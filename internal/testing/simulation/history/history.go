@@ -32,6 +32,7 @@ type History struct {
 	Activations   []Activation
 	Reads         []Read
 	Feeds         []*Feed
+	SkippedSpans  []SkippedSpan
 	ChangeWindows []ChangeWindow
 	Subscriptions []*Subscription
 	Outages       []Outage // in order of StartTime

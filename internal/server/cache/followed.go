@@ -1,0 +1,100 @@
+package cache
+
+import (
+	"bytes"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+// followedSpans lets a server skip the large transactions of an import or a backfill, whose intents name spans, unless it has read
+// there. Every key is searched in the log before it is cached or its readers rely on the feed, and that search reports it here.
+// It is safe for concurrent use.
+//
+// A slot has the keys under kv.TablePrefix with one second byte, which are those of one index up to 128 indexes.
+type followedSpans struct {
+	slots [math.MaxUint8 + 1]atomic.Pointer[followedBounds] // nil until the first search
+
+	// mutex serializes the changes of slots, and guards newestSkipped.
+	mutex         sync.Mutex
+	newestSkipped [math.MaxUint8 + 1]kv.Stamp
+}
+
+// followedBounds is immutable.
+type followedBounds struct {
+	span kv.Span // a range that covers all searched spans of the slot
+	// floor is at or above each skipped transaction that overlaps span.
+	floor kv.Stamp
+}
+
+var tableSpan = kv.Span{Start: []byte{kv.TablePrefix, 0}, End: []byte{kv.TablePrefix + 1}}
+
+// findSlots returns the slots [first, end) that overlap span.
+func findSlots(span kv.Span) (first, end int) {
+	if !tableSpan.Overlaps(span) {
+		return 0, 0
+	}
+	span = span.Intersect(tableSpan)
+	switch first = int(span.Start[1]); {
+	case span.IsPoint():
+		return first, first + 1
+	case span.End[0] != kv.TablePrefix:
+		return first, math.MaxUint8 + 1
+	case len(span.End) == 2:
+		return first, int(span.End[1])
+	default:
+		return first, int(span.End[1]) + 1
+	}
+}
+
+// follow ends the skipping of span, and returns a stamp at or above each transaction that was skipped there.
+func (f *followedSpans) follow(span kv.Span) (floor kv.Stamp) {
+	for index, end := findSlots(span); index < end; index++ {
+		bounds := f.slots[index].Load()
+		if bounds == nil || !bounds.span.Covers(span) {
+			bounds = f.extendSlot(index, span)
+		}
+		if bounds.floor.Timestamp > floor.Timestamp {
+			floor = bounds.floor
+		}
+	}
+	return floor
+}
+
+func (f *followedSpans) extendSlot(index int, span kv.Span) *followedBounds {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	span = toRange(span)
+	if previous := f.slots[index].Load(); previous != nil {
+		if bytes.Compare(previous.span.Start, span.Start) < 0 {
+			span.Start = previous.span.Start
+		}
+		if bytes.Compare(previous.span.End, span.End) > 0 {
+			span.End = previous.span.End
+		}
+	}
+	extended := &followedBounds{cloneSpan(span), f.newestSkipped[index]}
+	f.slots[index].Store(extended)
+	return extended
+}
+
+// skipUnlessFollowed is the filter of kv.Store.SetSpanFilter.
+func (f *followedSpans) skipUnlessFollowed(span kv.Span, stamp kv.Stamp) (isSkipped bool) {
+	if !tableSpan.Covers(span) {
+		return false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	first, end := findSlots(span)
+	for index := first; index < end; index++ {
+		if bounds := f.slots[index].Load(); bounds != nil && bounds.span.Overlaps(span) {
+			return false
+		}
+	}
+	for index := first; index < end; index++ {
+		f.newestSkipped[index] = stamp
+	}
+	return true
+}
