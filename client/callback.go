@@ -29,6 +29,8 @@ type pendingUpdate struct {
 	arrivalTime int64
 	// previousExpiry is the time from which the value that this update replaces is stale.
 	previousExpiry int64
+	// followsLapse means that this value was stale when the update arrived, even if the update confirms it.
+	followsLapse bool
 }
 
 // queueCallback requires the mutex.
@@ -79,11 +81,12 @@ func (q *callbackQueue) findExpired(now int64) *Subscription {
 }
 
 func (s *Subscription) queueUpdate(update Update, previousExpiry int64) {
+	now, previousCount := s.client.clock.readMillis(), len(s.pending)
+	followsLapse := now >= previousExpiry
 	if update.Kind == Unchanged {
 		previousExpiry = math.MaxInt64
 	}
-	now, previousCount := s.client.clock.readMillis(), len(s.pending)
-	s.pending = append(s.pending, pendingUpdate{update, now, previousExpiry})
+	s.pending = append(s.pending, pendingUpdate{update, now, previousExpiry, followsLapse})
 	s.skipReplacedUpdates(now)
 	if len(s.pending) > previousCount {
 		s.client.queueCallback(callback{subscription: s})
@@ -102,6 +105,7 @@ func (s *Subscription) skipReplacedUpdates(now int64) {
 	newest := &s.pending[index]
 	for _, replaced := range s.pending[:index] {
 		newest.arrivalTime, newest.previousExpiry = min(newest.arrivalTime, replaced.arrivalTime), min(newest.previousExpiry, replaced.previousExpiry)
+		newest.followsLapse = newest.followsLapse || replaced.followsLapse
 		if newest.Kind == Unchanged && replaced.Kind == Changed {
 			newest.Kind = Changed
 		}
@@ -127,6 +131,10 @@ func (s *Subscription) newStaleUpdate() Update {
 // deliverNext passes onUpdate the oldest waiting update, or else brings it up to date with IsStale.
 func (s *Subscription) deliverNext(now int64) {
 	switch {
+	case len(s.pending) > 0 && s.isReportedCurrent() && (s.pending[0].followsLapse || now >= s.getDeliveredExpiry()):
+		// In a process that has stalled, the update can precede the lease's timer.
+		s.deliverUpdate(s.newStaleUpdate())
+		s.deliverNext(s.client.clock.readMillis())
 	case len(s.pending) > 0:
 		s.skipReplacedUpdates(now)
 		update := s.pending[0].Update

@@ -112,6 +112,21 @@ func TestOnlyUpdatesBehindASlowCallbackAreStale(t *testing.T) {
 	})
 }
 
+func TestUpdateThatWaitsBeyondTheLeaseFollowsAStaleUpdate(t *testing.T) {
+	runWithLease(t, func(m *mockCluster, _ *mockServer) {
+		log := m.subscribeMany(1, delayKind(Changed, 0))[0]
+		m.subscribeMany(1, delayKind(Changed, 5*time.Second))
+		first := log.GetLastUpdate()
+		require.Equal(m.t, Changed, first.Kind)
+		m.sendResult(log.id)
+		m.advanceTime(protocol.DefaultMaxStaleness)
+		require.Equal(m.t, Update{Kind: Stale, Timestamp: first.Timestamp, Value: first.Value}, log.GetLastUpdate())
+		m.advanceTime(4 * time.Second)
+		require.Equal(m.t, []UpdateKind{Changed, Stale, Changed}, log.listKinds())
+		require.Equal(m.t, log.getLast(), log.GetLastUpdate())
+	})
+}
+
 func TestRecoveryWithSlowCallbacksEnds(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 550 * time.Millisecond, time.Second} {
 		for subscriptionCount, callbackTime := range map[int]time.Duration{2: 3 * time.Second, 10: time.Second, 100: 30 * time.Millisecond} {

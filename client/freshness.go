@@ -17,6 +17,17 @@ func (s *Subscription) IsStale() bool {
 	return s.isStaleAt(s.client.clock.readMillis())
 }
 
+// GetLastUpdate returns the last update that onUpdate has got, with the Kind Stale if that has a label and IsStale is true. Unlike
+// a value that onUpdate has stored, it cannot change between the two. Its Kind is 0 before the first update.
+func (s *Subscription) GetLastUpdate() Update {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	if s.isReportedCurrent() && s.isStaleAt(s.client.clock.readMillis()) {
+		return s.newStaleUpdate()
+	}
+	return s.delivered
+}
+
 // isStaleAt requires Client.mutex, as do the other functions of this file.
 func (s *Subscription) isStaleAt(now int64) bool {
 	return now >= min(s.getExpiry(), s.getDeliveredExpiry())

@@ -275,6 +275,7 @@ func (c *checker) followCommit(commit *history.Mutation, effect model.Effect, is
 			for cursor.pushIndex < len(pushes) && pushes[cursor.pushIndex].Label < commit.Timestamp {
 				cursor.pushIndex++
 			}
+			delivery.checkFreshness(cursor.subscription, pushes[:cursor.pushIndex])
 			if cursor.pushIndex < len(pushes) {
 				delivery.recordDelivery(cursor.subscription, pushes[cursor.pushIndex].ReceivedAt)
 			} else if !delivery.recordAbsence(cursor.subscription) {

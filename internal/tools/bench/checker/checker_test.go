@@ -140,6 +140,11 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 			run.getBoard().Pushes, run.getBoard().ClosedAt = run.getBoard().Pushes[:1], run.window.End+maxRecoveryDelay+1
 			run.getBoard().StaleTimes, run.window.AllowsLateUpdates = []history.Time{time.Second}, true
 		}},
+		{"outdated result that is fresh during a fault", FreshBeyondLease, func(run *testRun) {
+			pushes := run.getBoard().Pushes
+			pushes[0].FreshAt, run.window.AllowsLateUpdates = pushes[1].ReceivedAt+MaxPushDelay, true
+			run.getBoard().Pushes = pushes[:1]
+		}},
 		{"old value under a new label", WrongResult, func(run *testRun) {
 			run.getBoard().Pushes[2].Digest = run.getBoard().Pushes[1].Digest
 		}},
@@ -178,6 +183,15 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 			assert.Contains(t, slices.Collect(maps.Keys(run.check().Violations)), test.expected)
 		})
 	}
+}
+
+func TestResultMayBeFreshUntilItsLeaseEnds(t *testing.T) {
+	t.Parallel()
+	run := newTestRun()
+	pushes := run.getBoard().Pushes
+	pushes[0].FreshAt = pushes[1].ReceivedAt - deliveryLatency + answerLatency + MaxPushDelay
+	run.getBoard().Pushes = pushes[:1]
+	assert.NotContains(t, run.check().Violations, FreshBeyondLease)
 }
 
 func TestUnknownOutcomeMakesOnlyLaterResultsUnverifiable(t *testing.T) {

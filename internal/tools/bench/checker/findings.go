@@ -19,6 +19,7 @@ const (
 	ProtocolViolation Rule = "P3 protocol violation"
 	MissedUpdate      Rule = "P4 missed update"
 	LateUpdate        Rule = "P4 late update"
+	FreshBeyondLease  Rule = "P4 outdated result shown as fresh"
 	NoResult          Rule = "P4 no first result"
 	UnexpectedError   Rule = "P5 unexpected error"
 	WrongReply        Rule = "P6 wrong reply"

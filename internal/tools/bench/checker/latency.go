@@ -177,6 +177,24 @@ func (r *deliveryRecorder) recordDelivery(subscription *history.Subscription, re
 	r.checkTimeLimits(subscription, receivedAt)
 }
 
+// checkFreshness checks the lease: from MaxPushDelay after the acknowledgment, no result that lacks the commit is shown as fresh.
+// No fault suspends that. earlierPushes are those below the commit, and the model is at the commit.
+func (r *deliveryRecorder) checkFreshness(subscription *history.Subscription, earlierPushes []history.Push) {
+	deadline := r.commit.AnsweredAt + MaxPushDelay + r.ClockError
+	for _, push := range slices.Backward(earlierPushes) {
+		if push.FreshAt > deadline {
+			if result, _ := r.model.Evaluate(subscription.Query); history.ComputeDigest(encodeJSON(result)) != push.Digest {
+				r.findings.Report(r.selectRule(FreshBeyondLease, r.commit.Timestamp), "%s at the label %d was fresh at %s, %s after the acknowledgment of %s",
+					subscription.Query, push.Label, formatTime(push.FreshAt), formatTime(push.FreshAt-r.commit.AnsweredAt), r.describeMutation(r.commit))
+				return
+			}
+		}
+		if push.ReceivedAt <= deadline {
+			return
+		}
+	}
+}
+
 // recordAbsence handles a subscription that never got the commit. It reports whether a later
 // commit may have been due to the subscription too.
 func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (mayBeDue bool) {

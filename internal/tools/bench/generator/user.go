@@ -27,13 +27,13 @@ type user struct {
 }
 
 type subscription struct {
-	user        *user
-	record      *history.Subscription
-	isSampled   bool
-	isStale     bool
-	value       []byte // at the last label
-	unsubscribe func()
-	onFirst     func() // called once, at the first label or the end of the subscription
+	user      *user
+	record    *history.Subscription
+	isSampled bool
+	isStale   bool
+	value     []byte              // at the last label
+	handle    target.Subscription // nil if the client has refused it
+	onFirst   func()              // called once, at the first label or the end of the subscription
 }
 
 func (w *Worker) connectUser(system target.System, identity workload.Identity, affinityKey string) (*user, error) {
@@ -89,14 +89,13 @@ func (u *user) subscribe(query workload.Query, onFirst func()) *subscription {
 		record: &history.Subscription{Query: query, Connection: &u.record, OpenedAt: w.getTime(), ClosedAt: history.Never},
 	}
 	w.recordSubscription(s.record)
-	unsubscribe, err := u.connection.Subscribe(w.config.Fleet.GetQueryFunction(query), w.config.Fleet.GetQueryArguments(query, u.identity), s.handleUpdate)
+	handle, err := u.connection.Subscribe(w.config.Fleet.GetQueryFunction(query), w.config.Fleet.GetQueryArguments(query, u.identity), s.handleUpdate)
 	if err != nil {
 		s.handleUpdate(target.Update{Kind: target.Ended, Err: err})
-		unsubscribe = func() {}
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	s.unsubscribe = unsubscribe
+	s.handle = handle
 	u.open[s] = struct{}{}
 	return s
 }
@@ -164,7 +163,9 @@ func (s *subscription) close(checksLastValue bool) {
 	}
 	delete(s.user.open, s)
 	s.user.mutex.Unlock()
-	s.unsubscribe()
+	if s.handle != nil {
+		s.handle.Close()
+	}
 }
 
 // isUpToDate reports whether each open subscription holds at least the label that its query requires,

@@ -48,6 +48,8 @@ type Config struct {
 	// SampleFraction is the share of subscriptions whose every result is checked. The last result of
 	// each subscription is always checked.
 	SampleFraction float64
+	// PollsFreshness records when the clients show the results of those subscriptions as fresh.
+	PollsFreshness bool
 	// HasInexactLabels exempts the last result of a subscription that churn closes, for another system
 	// whose results may include commits above their labels while traffic flows.
 	HasInexactLabels bool
@@ -251,6 +253,9 @@ func (w *Worker) StartTraffic(_ None, _ *None) error {
 	w.stopTraffic = func() {
 		cancel()
 		running.Wait()
+	}
+	if w.config.PollsFreshness {
+		running.Go(func() { w.pollFreshness(ctx) })
 	}
 	for index, log := range w.districts {
 		if log.isOwned && (!log.IsHub() || !w.config.Traffic.IsHubIdle) {

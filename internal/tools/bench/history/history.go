@@ -42,6 +42,7 @@ type Push struct {
 	Label      uint64
 	ReceivedAt Time
 	Digest     Digest // of the value that the client holds at Label, or NotSampled
+	FreshAt    Time   // the last time at which the client was seen to show this result as fresh, or 0
 }
 
 // Subscription is the life of one subscription, across reconnects.

@@ -135,7 +135,7 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	probed := variant{
 		traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork(), inspectsRegions: true,
 		regionLayout:     testbed.SplitLayout, // so that some queries read no region that a fault impairs
-		haproxyAlgorithm: options.HAProxyAlgorithm,
+		haproxyAlgorithm: options.HAProxyAlgorithm, pollsFreshness: true,
 	}
 	if slices.ContainsFunc(findFaults(options.Faults), func(f fault) bool { return f.failsZone }) {
 		probed.zoneCount = chaosZoneCount

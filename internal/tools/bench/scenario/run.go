@@ -46,6 +46,7 @@ type variant struct {
 	inspectsRegions           bool   // run.regions stays open if the run starts the cluster
 	regionLayout              string // the default of Options.RegionLayout, if not testbed.GrownLayout
 	hasNoSubscriptions        bool
+	pollsFreshness            bool // see generator.Config
 	// abandonsBacklog is for a run that ends in overload on purpose, and so does not wait for its retries.
 	abandonsBacklog bool
 	// warmupRateFactor multiplies the rates until the scenario sets them. 0 means 1.
@@ -166,6 +167,7 @@ func (r *run) startPool(ctx context.Context) error {
 	return r.pool.Configure(ctx, generator.Config{
 		Fleet: r.fleet, Traffic: r.variant.traffic, URLs: r.listClientURLs(), SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
 		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout, HasAffinity: r.HasAffinity,
+		PollsFreshness:    r.variant.pollsFreshness,
 		MutationTransport: r.MutationTransport, HasNoSubscriptions: r.variant.hasNoSubscriptions, LacksRequestRecords: r.LacksRequestRecords,
 	})
 }

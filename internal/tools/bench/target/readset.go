@@ -116,7 +116,7 @@ type readsetConnection struct {
 	counters *Counters
 }
 
-func (c *readsetConnection) Subscribe(function string, arguments any, onUpdate func(Update)) (func(), error) {
+func (c *readsetConnection) Subscribe(function string, arguments any, onUpdate func(Update)) (Subscription, error) {
 	subscription, err := c.client.Subscribe(function, arguments, func(update client.Update) {
 		switch update.Kind {
 		case client.Changed:
@@ -133,7 +133,16 @@ func (c *readsetConnection) Subscribe(function string, arguments any, onUpdate f
 	if err != nil {
 		return nil, err
 	}
-	return subscription.Close, nil
+	return readsetSubscription{subscription}, nil
+}
+
+type readsetSubscription struct{ *client.Subscription }
+
+func (s readsetSubscription) GetFreshLabel() uint64 {
+	if update := s.GetLastUpdate(); update.Kind == client.Changed || update.Kind == client.Unchanged {
+		return update.Timestamp
+	}
+	return 0
 }
 
 func (c *readsetConnection) Mutate(ctx context.Context, function string, arguments any, onAnswer func(Answer)) {

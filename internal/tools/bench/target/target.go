@@ -47,7 +47,14 @@ type Mutator interface {
 // run concurrently.
 type Connection interface {
 	Mutator
-	Subscribe(function string, arguments any, onUpdate func(Update)) (unsubscribe func(), err error)
+	Subscribe(function string, arguments any, onUpdate func(Update)) (Subscription, error)
+	Close()
+}
+
+// Subscription is an open subscription of a Connection.
+type Subscription interface {
+	// GetFreshLabel returns the last label that onUpdate has got, or 0 if the client shows that result as stale.
+	GetFreshLabel() uint64
 	Close()
 }
 
