@@ -12,8 +12,8 @@ const (
 	// A client that is not on its first server dials it after a delay in this range, and returns once it has
 	// room. A restarted server would otherwise stay idle, and the next failure would move most clients.
 	minFailbackDelay, maxFailbackDelay = 10 * time.Second, 70 * time.Second
-	// maxRoomDelay is the highest delay of a server that has room. A delay includes the round trip of most of its clients.
-	maxRoomDelay = 500 * time.Millisecond
+	// maxRoomDelay is the highest delay of a server that has room.
+	maxRoomDelay = 200 * time.Millisecond
 )
 
 // ErrFailback is the cause that Options.OnConnectionChange gets when the Client leaves a working server for

@@ -31,8 +31,8 @@ func TestClientReturnsToItsFirstServerOnceThatHasRoom(t *testing.T) {
 		for _, obstacle := range []func(){
 			func() {},
 			func() { first.isDown, first.hello.IsAvoided = false, true },
-			func() { first.hello.IsAvoided, first.hello.DelayMillis = false, 501 },
-			func() { first.hello.DelayMillis = 500; isTokenFailing.Store(true) },
+			func() { first.hello.IsAvoided, first.hello.DelayMillis = false, 201 },
+			func() { first.hello.DelayMillis = 200; isTokenFailing.Store(true) },
 		} {
 			obstacle()
 			m.advanceTime(3 * maxFailbackDelay)

@@ -93,6 +93,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Online schema changes and scheduled mutations](schema-changes.md)
 - [Search indexes](search-indexes.md)
 - [Failover by server leases](server-leases.md)
+- [Moves that cannot feed themselves](stable-moves.md)
 - [The server's profile after patching](server-profile.md)
 - [Shapes beyond the benchmark](shapes.md)
 - [Leaving a silent server](silent-servers.md)

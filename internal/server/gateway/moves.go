@@ -28,10 +28,10 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
-		linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers())
-		sample := membership.Sample{
-			Delay: max(delays.Feed+delays.Pool, linkDelay), BusyDelay: max(delays.Pool, linkDelay),
-			LoadDelay: delays.Load, ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority,
+		sample := membership.Sample{Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority}
+		// A shorter delay may be the round trip of phones, which says nothing about spare capacity.
+		if linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers()); linkDelay >= membership.LateDelay {
+			sample.Delay = max(sample.Delay, linkDelay)
 		}
 		pings.add(g.pingClient(now))
 		plan := g.balancer.Plan(now, sample, view)
@@ -92,7 +92,7 @@ func (g *Gateway) moveEventStreams(count int) {
 func (g *Gateway) newDrainLine() *protocol.Response {
 	line := &protocol.Response{Type: protocol.TypeDrain}
 	if g.config.GetView != nil {
-		line.ServerURLs = membership.ListURLs(g.config.GetView().ListAvailable(membership.LateDelay))
+		line.ServerURLs = membership.ListURLs(g.config.GetView().ListTimely())
 	}
 	return line
 }
@@ -109,8 +109,7 @@ func (g *Gateway) IsImpaired() bool { return g.isUnavailable() || g.balancer.IsI
 
 // DescribeServer returns the content of the next lease.
 func (g *Gateway) DescribeServer() membership.Lease {
-	lease := g.balancer.StartLease(g.getTime())
-	lease.DelayMillis = max(lease.DelayMillis, g.plan.Load().Delay.Milliseconds())
+	lease := g.balancer.DescribeServer(g.getTime())
 	lease.ConnectionCount, lease.IsUnavailable, lease.IsImpaired = g.CountConnections(), g.isUnavailable(), g.IsImpaired()
 	return lease
 }

@@ -150,7 +150,7 @@ func TestMoveAndDrainNameTheAvailableServers(t *testing.T) {
 	s, delay := startLateServer(t, newStore(), membership.Lease{URL: "http://a"}, membership.Lease{URL: "http://b", IsUnavailable: true})
 	moved, drained := s.dial(), s.dial()
 	delay.Store(int64(2 * time.Second))
-	require.Equal(t, protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 1000, ServerURLs: []string{"http://a"}}, moved.expect(protocol.TypeMove))
+	require.Equal(t, protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 200, ServerURLs: []string{"http://a"}}, moved.expect(protocol.TypeMove))
 	s.SetAccepting(false)
 	var line protocol.Response
 	for line.Type != protocol.TypeDrain {

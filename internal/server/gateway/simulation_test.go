@@ -26,6 +26,7 @@ const (
 	simulatedServerCount, simulatedClientCount = 3, 12
 	balancerAddress                            = "127.0.0.1:9"
 	pushDeadline                               = 2 * time.Second
+	silenceTimeout                             = 400 * time.Millisecond // of a storage node
 	writeInterval                              = 100 * time.Millisecond
 )
 
@@ -46,8 +47,9 @@ type simulation struct {
 
 type simulatedServer struct {
 	*testServer
-	listener *simulatedListener
-	link     *storageLink
+	listener      *simulatedListener
+	link          *storageLink
+	reachesVoters atomic.Bool // even while link is cut
 }
 
 func (s *simulation) startServer() {
@@ -60,7 +62,11 @@ func (s *simulation) startServer() {
 		s.t.Cleanup(func() { time.Sleep(time.Minute); config.Pool.Close() }) // lets every task end
 		member = membership.New(config.Host, started.storage, strconv.Itoa(len(s.servers)))
 		started.timeouts, started.sockets.waitForEvents, config.GetView = defaultTimeouts, pollForEvents, member.GetView
-		config.MeasureDelays = func() Delays { return Delays{Feed: config.Scheduler.GetDelays().Feed} }
+		config.MeasureDelays = func() Delays {
+			feedDelay := config.Scheduler.GetDelays().Feed
+			isCut, _ := server.link.getState()
+			return Delays{Feed: feedDelay, IsInMinority: isCut && feedDelay >= silenceTimeout && !server.reachesVoters.Load()}
+		}
 	})
 	go member.Run(s.t.Context(), server.DescribeServer)
 	s.servers = append(s.servers, server)
@@ -162,6 +168,10 @@ func TestSimulatedFaultOfAServerKeepsThePushDeadline(t *testing.T) {
 		"killed":  func(server *simulatedServer) { server.kill() },
 		"silent":  func(server *simulatedServer) { server.listener.isSilent.Store(true) },
 		"cut off": func(server *simulatedServer) { server.link.setCut(true) },
+		"feed stopped": func(server *simulatedServer) {
+			server.reachesVoters.Store(true)
+			server.link.setCut(true)
+		},
 		"isolated": func(server *simulatedServer) {
 			server.link.setCut(true)
 			server.SetIsolated(true)

@@ -11,19 +11,21 @@ import (
 const (
 	// SampleInterval is the time between two calls of Balancer.Plan.
 	SampleInterval = 50 * time.Millisecond
-	// LateDelay is the delay from which a server moves its clients to one with at most half its delay.
+	// LateDelay is the delay from which a server is late.
 	LateDelay = 500 * time.Millisecond
 	// MaxDelay bounds the delays that servers compare.
 	MaxDelay = 10 * time.Second
-	// maxLoadDelay caps Sample.LoadDelay, so that a busy server still takes the clients of one that has failed.
-	maxLoadDelay = 400 * time.Millisecond
-	// maxSpareDelay is the highest delay of a server with spare capacity. It is below maxLoadDelay, which a server with a backlog reports.
-	maxSpareDelay = maxLoadDelay / 2
-	// A server in a minority adds minorityDelayFactor times the duration of that state to its delay, up to maxMinorityDelay. Its
+	// maxSpareDelay is the highest delay of a server with spare capacity. One without reports up to twice as much until it is
+	// late, so that it still takes the clients of a server that is cut off.
+	maxSpareDelay = 200 * time.Millisecond
+	// A server in a minority adds minorityDelayFactor times the duration of that state to its delay, up to twice LateDelay. Its
 	// feed will stop, but a deposed oracle in its zone keeps it current for 0.4 s. A step would move clients at the start of an outage
 	// of all storage, which servers detect up to 100 ms apart. See journal/bugs/isolated-zone-moves-late.md.
-	minorityDelayFactor, maxMinorityDelay = 3, 2 * LateDelay
-	// creditPerDeparture is how many more clients a server may ask to move for each that has left.
+	minorityDelayFactor = 3
+	// A late server keeps its clients while its delay falls by a second in recoveryFactor seconds, or faster. Afterwards it has no spare
+	// capacity for recoveryFactor times as long as it was late, from two renewals up to MaxDelay.
+	recoveryFactor = 10
+	// creditPerDeparture is how many more clients the next Plan may ask to move for each that has left.
 	creditPerDeparture = 32
 	// A server turns new clients away above fullFactor times the mean number of connections, and moves clients above
 	// excessFactor times the mean. Each bound also has connectionSlack.
@@ -35,10 +37,8 @@ const (
 type Sample struct {
 	// Delay is that of every push of this server, whatever its clients read.
 	Delay time.Duration
-	// BusyDelay is the part of Delay that grows with the load of the server's processors or link.
-	BusyDelay time.Duration
-	// LoadDelay would follow the clients to another server, as does the delay of a region or of admission. It keeps new clients
-	// away, and moves none.
+	// LoadDelay would follow the clients to another server, as does the delay of a region, of admission or of resumes. It keeps
+	// the clients of other servers away, and moves none.
 	LoadDelay       time.Duration
 	ConnectionCount int
 	// IsInMinority means that the server reaches no majority of the oracle's voters.
@@ -62,19 +62,27 @@ type Plan struct {
 
 // Balancer decides which clients should leave one server. It does no I/O, and is safe for concurrent use.
 //
-// A View is up to a few seconds old, and older still on a server that is cut off, which cannot tell that from an outage of all
-// storage. So a client leaves only after it has checked its target, and the server asks one client per Sample until some do leave.
+// A move costs its target several seconds of that client's load, so moves could feed themselves. Four rules prevent that, and
+// journal/stable-moves.md has their model:
+//   - A server sheds clients only while most others have not lately been late.
+//   - It sheds none while it is catching up by itself.
+//   - A client leaves only for a server whose hello shows spare capacity: no backlog now, and no recent lateness.
+//   - The server asks one client per Sample, and more only for those that have just left.
+//
+// Load does not cut a server off from storage, so one that is in a minority skips the first two rules, and accepts a busy target.
 type Balancer struct {
 	URL string // that the server advertises, or empty
 
-	mutex                      sync.Mutex
-	credit                     int
-	departureTime              time.Duration // of the last client that left; credit expires after it
-	peakDelay                  time.Duration // since the last StartLease
-	sampleTime                 time.Duration
-	timelyTime                 time.Duration // when the delay was last below LateDelay
-	minorityTime               time.Duration // of the first of the current samples in a minority, or 0
-	impairedUntil, outageUntil time.Duration
+	mutex         sync.Mutex
+	credit        int
+	departureTime time.Duration // of the last client that left
+	sampleTime    time.Duration
+	timelyTime    time.Duration // when the delay was last below LateDelay
+	timelyCount   int           // of connections at timelyTime
+	minorityTime  time.Duration // of the first of the current samples in a minority, or 0
+	peakDelay     time.Duration // since timelyTime; see recoveryFactor
+	lateUntil     time.Duration // see Lease.WasLate
+	impairedUntil time.Duration
 }
 
 // Plan takes a Sample at now, a time of host.Host.Now.
@@ -82,49 +90,55 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// A process that lacks CPU misses samples, and must not move clients more slowly for that.
-	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
-	if now-b.departureTime > renewalInterval {
-		b.credit = 0
-	}
+	elapsed, credit := max(SampleInterval, now-cmp.Or(b.sampleTime, now)), b.credit
+	b.sampleTime, b.credit = now, 0
 	delay := min(sample.Delay+b.measureMinorityDelay(now, sample.IsInMinority), MaxDelay)
-	plan := Plan{Delay: max(delay, min(sample.LoadDelay, maxLoadDelay))}
-	b.sampleTime, b.peakDelay = now, max(b.peakDelay, plan.Delay)
-	// The feed of a busy server is about as late as its pool, so that much of delay is not due to storage.
-	storageDelay := delay - 2*sample.BusyDelay
-	if storageDelay >= LateDelay {
-		b.outageUntil = now + leaseDuration
+	// The first late sample may follow a stall that has ended, so it counts as recovering too.
+	b.peakDelay -= elapsed / recoveryFactor
+	isRecovering := b.peakDelay <= 0 || delay < b.peakDelay
+	if delay < LateDelay {
+		b.timelyTime, b.timelyCount, b.peakDelay = now, sample.ConnectionCount, 0
+	} else {
+		b.peakDelay = max(b.peakDelay, delay)
+		b.lateUntil = min(max(b.lateUntil+recoveryFactor*elapsed, now+2*renewalInterval), now+MaxDelay)
 	}
-	if view.showsOutage() { // a server that was the last to recover is not slow
-		b.impairedUntil = 0
+	if now < b.lateUntil {
+		sample.LoadDelay = MaxDelay
 	}
-	targets := slices.DeleteFunc(view.ListAvailable(LateDelay), func(lease Lease) bool { return lease.IsImpaired })
-	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, targets)
-	plan.IsAvoided = now < b.impairedUntil || count > fullFactor*mean
+	targets := view.ListTimely()
+	if view.showsCommonLateness() {
+		targets, b.impairedUntil = nil, 0 // a server that was late with the others is not slow
+	}
+	receivers := slices.DeleteFunc(slices.Clone(targets), func(lease Lease) bool { return lease.IsImpaired })
+	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, receivers)
+	plan := Plan{Delay: max(delay, min(sample.LoadDelay, 2*maxSpareDelay)), IsAvoided: now < b.impairedUntil || count > fullFactor*mean}
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
 	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
 	if delay < LateDelay {
-		b.timelyTime = now
+		targets = receivers
+	} else if isRecovering && !sample.IsInMinority {
+		targets = nil
 	} else {
-		// A server that is busy moves clients only to one with spare capacity. In an overload of all, each move would add to it.
-		plan.MaxTargetDelay = min(delay/2, max(maxSpareDelay, storageDelay/2))
-		targets = view.ListAvailable(plan.MaxTargetDelay)
-		if len(targets) == 0 && now-view.ReadTime > leaseDuration { // the others may have recovered since
+		// A stalled server has asked a quarter of its clients at a delay of 1 s, and all at 1.5 s. A target's backlog shows only
+		// after maxSpareDelay, so a higher rate would overrun it.
+		share := min(2, float64(delay-LateDelay)/float64(LateDelay)) * elapsed.Seconds()
+		plan.MaxTargetDelay = maxSpareDelay
+		if sample.IsInMinority {
+			share, plan.MaxTargetDelay = math.Pow(float64(delay-LateDelay)/float64(LateDelay), 2), delay/2
+		}
+		if len(targets) == 0 && (sample.IsInMinority || now-view.ReadTime > leaseDuration) { // the others may have recovered since
 			targets = view.Leases
 		}
-		// All clients are asked at twice LateDelay, which leaves them half of the 2 s of a push to resume.
-		share := min(1, math.Pow(float64(delay-LateDelay)/float64(LateDelay), 2)*float64(elapsed)/float64(SampleInterval))
-		moveCount = max(1, share*float64(sample.ConnectionCount))
+		moveCount = max(1, min(1, share)*float64(max(b.timelyCount, sample.ConnectionCount)))
 		plan.IsShedding = b.departureTime != 0 && now-b.departureTime <= renewalInterval
 		if plan.IsShedding || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
-			plan.StreamShare = share
+			plan.StreamShare = min(1, share)
 		}
 	}
 	if len(targets) == 0 || moveCount <= 0 {
 		return Plan{Delay: plan.Delay, IsAvoided: plan.IsAvoided}
 	}
-	sampleCount := int(elapsed / SampleInterval)
-	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), sampleCount+b.credit), ListURLs(targets)
-	b.credit -= max(0, plan.MoveCount-sampleCount)
+	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), int(elapsed/SampleInterval)+credit), ListURLs(targets)
 	return plan
 }
 
@@ -134,7 +148,7 @@ func (b *Balancer) measureMinorityDelay(now time.Duration, isInMinority bool) ti
 		return 0
 	}
 	b.minorityTime = cmp.Or(b.minorityTime, now)
-	return min(minorityDelayFactor*(now-b.minorityTime), maxMinorityDelay)
+	return min(minorityDelayFactor*(now-b.minorityTime), 2*LateDelay)
 }
 
 // getMeanCount includes only the servers that clients can choose by their URL.
@@ -165,13 +179,11 @@ func (b *Balancer) IsImpaired(now time.Duration) bool {
 	return now < b.impairedUntil
 }
 
-// StartLease returns the fields of the next lease that come from samples. The delay is the highest since the last call.
-func (b *Balancer) StartLease(now time.Duration) Lease {
+// DescribeServer returns the fields of the next lease that come from samples.
+func (b *Balancer) DescribeServer(now time.Duration) Lease {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	lease := Lease{URL: b.URL, DelayMillis: b.peakDelay.Milliseconds(), HadOutage: now < b.outageUntil}
-	b.peakDelay = 0
-	return lease
+	return Lease{URL: b.URL, WasLate: now < b.lateUntil}
 }
 
 // ListURLs returns the distinct advertised URLs of leases, in order.

@@ -31,12 +31,27 @@ func runBalancer(b *Balancer, duration time.Duration, view *View, canLeave bool,
 
 func stopFeed(elapsed time.Duration) Sample { return Sample{Delay: elapsed, ConnectionCount: 30_000} }
 
+// cutOff is stopFeed for a server that detects after 400 ms that it reaches no voter.
+func cutOff(elapsed time.Duration) Sample {
+	return Sample{Delay: elapsed, IsInMinority: elapsed >= 400*time.Millisecond, ConnectionCount: 30_000}
+}
+
+func TestServerWhoseFeedStopsMovesAllClientsInTimeToResume(t *testing.T) {
+	_, remainingCount := runBalancer(new(Balancer), 3*LateDelay, &View{Leases: []Lease{{}}}, true, stopFeed)
+	require.Zero(t, remainingCount)
+}
+
 func TestServerThatIsCutOffMovesAllClientsWithinASecond(t *testing.T) {
 	var b Balancer
-	_, remainingCount := runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, stopFeed)
+	_, remainingCount := runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, cutOff)
 	require.Zero(t, remainingCount)
 	require.True(t, b.IsImpaired(leaseRetention))
 	require.False(t, b.IsImpaired(2*leaseRetention))
+}
+
+func TestServerThatIsCutOffMovesItsClientsToServersThatWereLate(t *testing.T) {
+	_, remainingCount := runBalancer(new(Balancer), time.Second, &View{Leases: []Lease{{WasLate: true}}}, true, cutOff)
+	require.Zero(t, remainingCount)
 }
 
 func TestServerOfAnIsolatedZoneMovesAllClientsBeforeItsFeedIsLate(t *testing.T) {
@@ -64,8 +79,8 @@ func TestMinorityDelayStartsFromZeroEachTime(t *testing.T) {
 	var b Balancer
 	for _, startTime := range []time.Duration{time.Minute, time.Hour} {
 		require.Zero(t, b.Plan(startTime, Sample{IsInMinority: true}, &View{}).Delay)
-		require.Equal(t, maxMinorityDelay, b.Plan(startTime+time.Second, Sample{IsInMinority: true}, &View{}).Delay)
-		require.Zero(t, b.Plan(startTime+2*time.Second, Sample{}, &View{}).Delay)
+		require.Equal(t, 2*LateDelay, b.Plan(startTime+time.Second, Sample{IsInMinority: true}, &View{}).Delay)
+		require.Less(t, b.Plan(startTime+2*time.Second, Sample{}, &View{}).Delay, LateDelay)
 	}
 }
 
@@ -77,7 +92,7 @@ func TestOutageOfAllStorageCostsOneDialPerSampleAndLeavesNoTrace(t *testing.T) {
 	plan := b.Plan(time.Minute, stopFeed(time.Minute), view)
 	require.Zero(t, plan.StreamShare)
 	require.Less(t, plan.MaxTargetDelay, plan.Delay, "no server whose feed stopped at the same time qualifies")
-	require.Equal(t, Plan{}, b.Plan(time.Minute+SampleInterval, stopFeed(0), view))
+	require.Equal(t, Plan{}, b.Plan(time.Minute+MaxDelay, stopFeed(0), view))
 }
 
 func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
@@ -86,13 +101,12 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 		sample Sample
 		view   View
 	}{
-		"load":               {Sample{LoadDelay: time.Minute, ConnectionCount: 100}, View{Leases: []Lease{{}}}},
-		"all are busy":       {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: 600}}}},
-		"peer has a backlog": {Sample{Delay: 4 * time.Second, BusyDelay: 2 * time.Second, ConnectionCount: 100}, View{Leases: []Lease{{DelayMillis: maxLoadDelay.Milliseconds()}}}},
-		"no peer":            {late, View{}},
-		"late peer":          {late, View{Leases: []Lease{{DelayMillis: 1001}}}},
-		"unavailable peer":   {late, View{Leases: []Lease{{IsUnavailable: true}}}},
-		"expired lease":      {late, View{Leases: []Lease{{}}, Timestamp: 4e6}},
+		"load":                {Sample{LoadDelay: time.Minute, ConnectionCount: 100}, View{Leases: []Lease{{}}}},
+		"no peer":             {late, View{}},
+		"late peer":           {late, View{Leases: []Lease{{WasLate: true}}}},
+		"most peers are late": {late, View{Leases: []Lease{{WasLate: true}, {WasLate: true}, {}}}},
+		"unavailable peer":    {late, View{Leases: []Lease{{IsUnavailable: true}}}},
+		"expired lease":       {late, View{Leases: []Lease{{}}, Timestamp: 4e6}},
 	} {
 		test.view.ReadTime = 1
 		askedCount, _ := runBalancer(new(Balancer), time.Minute, &test.view, true, func(time.Duration) Sample { return test.sample })
@@ -101,19 +115,31 @@ func TestNobodyMovesWithoutABetterServerOrBecauseOfLoad(t *testing.T) {
 }
 
 func TestMissedSamplesDoNotLowerTheRateOfMoves(t *testing.T) {
-	b, view, sample := &Balancer{credit: 1000, departureTime: time.Second}, &View{Leases: []Lease{{}}}, Sample{Delay: 600 * time.Millisecond, ConnectionCount: 1000}
-	require.InDelta(t, 40, b.Plan(time.Second, sample, view).MoveCount, 1)
-	require.InDelta(t, 400, b.Plan(time.Second+10*SampleInterval, sample, view).MoveCount, 1)
+	b, view, sample := new(Balancer), &View{Leases: []Lease{{}}}, Sample{Delay: time.Second, ConnectionCount: 1000}
+	b.Plan(time.Second, sample, view)
+	b.credit = 1000
+	require.InDelta(t, 50, b.Plan(time.Second+SampleInterval, sample, view).MoveCount, 1)
+	b.credit = 1000
+	require.InDelta(t, 500, b.Plan(time.Second+11*SampleInterval, sample, view).MoveCount, 1)
 }
 
-func TestLeaseReportsAStallThatHasEnded(t *testing.T) {
-	var b Balancer
-	b.Plan(time.Second, Sample{Delay: time.Second}, &View{})
-	b.Plan(2*time.Second, Sample{}, &View{})
-	require.Equal(t, Lease{DelayMillis: 1000, HadOutage: true}, b.StartLease(2*time.Second))
-	require.Equal(t, Lease{HadOutage: true}, b.StartLease(3*time.Second))
-	b.Plan(5*time.Second, Sample{Delay: time.Second, BusyDelay: time.Second / 2}, &View{})
-	require.Equal(t, Lease{DelayMillis: 1000}, b.StartLease(5*time.Second))
+func TestServerThatCatchesUpKeepsItsClients(t *testing.T) {
+	catchUp := func(elapsed time.Duration) Sample {
+		return Sample{Delay: 2*time.Second - elapsed/5, ConnectionCount: 1000}
+	}
+	askedCount, _ := runBalancer(new(Balancer), 10*time.Second, &View{Leases: []Lease{{}}, ReadTime: 1}, true, catchUp)
+	require.Zero(t, askedCount)
+}
+
+func TestServerHasNoSpareCapacityForLongerTheLongerItWasLate(t *testing.T) {
+	for lateDuration, expected := range map[time.Duration]time.Duration{SampleInterval: 2 * renewalInterval, time.Minute: MaxDelay} {
+		var b Balancer
+		runBalancer(&b, lateDuration, &View{}, false, func(time.Duration) Sample { return Sample{Delay: time.Second} })
+		for offset, wasLate := range map[time.Duration]bool{expected - 1: true, expected: false} {
+			require.Equal(t, wasLate, b.DescribeServer(lateDuration+offset).WasLate)
+			require.Equal(t, wasLate, b.Plan(lateDuration+offset, Sample{}, &View{}).Delay > maxSpareDelay)
+		}
+	}
 }
 
 func TestExcessIsRelativeToTheServersThatCanTakeClients(t *testing.T) {
@@ -148,10 +174,9 @@ func TestServerThatRecoversLastFromAnOutageIsNotAvoided(t *testing.T) {
 		view      View
 		isAvoided bool
 	}{
-		"the leases expired":         {View{Leases: []Lease{{}, {}}, Timestamp: 5e6}, false},
-		"the others were late too":   {View{Leases: []Lease{{HadOutage: true}, {HadOutage: true}, {}}}, false},
-		"its clients made them late": {View{Leases: []Lease{{DelayMillis: 900}}}, true},
-		"one other has failed":       {View{Leases: []Lease{{Timestamp: 5e6}, {}}, Timestamp: 5e6}, true},
+		"the leases expired":       {View{Leases: []Lease{{}, {}}, Timestamp: 5e6}, false},
+		"the others were late too": {View{Leases: []Lease{{WasLate: true}, {WasLate: true}, {}}}, false},
+		"one other has failed":     {View{Leases: []Lease{{Timestamp: 5e6}, {}}, Timestamp: 5e6}, true},
 	} {
 		var b Balancer
 		runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, stopFeed)

@@ -24,15 +24,13 @@ const (
 
 // Lease is what a server says of itself. It is stored as JSON.
 type Lease struct {
-	Name      string       `json:"name"`
-	URL       string       `json:"url,omitempty"` // that it advertises
-	Timestamp kv.Timestamp `json:"timestamp"`
-	// DelayMillis is the highest delay since the previous renewal, so a server does not look timely between two stalls.
-	DelayMillis     int64 `json:"delayMs"`
-	ConnectionCount int   `json:"connectionCount"`
-	IsUnavailable   bool  `json:"unavailable,omitempty"` // it refuses clients, or soon will
-	// HadOutage means that the server was late for lack of storage within the last leaseDuration.
-	HadOutage bool `json:"outage,omitempty"`
+	Name            string       `json:"name"`
+	URL             string       `json:"url,omitempty"` // that it advertises
+	Timestamp       kv.Timestamp `json:"timestamp"`
+	ConnectionCount int          `json:"connectionCount"`
+	IsUnavailable   bool         `json:"unavailable,omitempty"` // it refuses clients, or soon will
+	// WasLate outlasts the delay, so a server does not look timely between two stalls. See recoveryFactor.
+	WasLate bool `json:"late,omitempty"`
 	// IsImpaired means that it takes only the clients of a late server, since it has lately been late itself.
 	IsImpaired bool `json:"impaired,omitempty"`
 }
@@ -50,17 +48,16 @@ func (v *View) getAge(lease Lease) time.Duration {
 	return time.Duration(v.Timestamp-min(lease.Timestamp, v.Timestamp)) * time.Microsecond
 }
 
-// ListAvailable returns the servers that can take clients, with a delay of at most maxDelay.
-func (v *View) ListAvailable(maxDelay time.Duration) []Lease {
-	return slices.DeleteFunc(slices.Clone(v.Leases), func(lease Lease) bool {
-		return lease.IsUnavailable || v.getAge(lease) > leaseDuration || lease.DelayMillis > maxDelay.Milliseconds()
-	})
+// ListTimely returns the servers that take clients, and have not lately been late.
+func (v *View) ListTimely() []Lease {
+	return slices.DeleteFunc(slices.Clone(v.Leases), func(lease Lease) bool { return lease.IsUnavailable || v.isLate(lease) })
 }
 
-// showsOutage reports whether most other servers have lately lacked storage.
-func (v *View) showsOutage() bool {
-	affected := slices.DeleteFunc(slices.Clone(v.Leases), func(lease Lease) bool { return !lease.HadOutage && v.getAge(lease) <= leaseDuration })
-	return 2*len(affected) > len(v.Leases)
+func (v *View) isLate(lease Lease) bool { return lease.WasLate || v.getAge(lease) > leaseDuration }
+
+// showsCommonLateness reports whether most other servers have lately been late, or have not renewed their leases.
+func (v *View) showsCommonLateness() bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(v.Leases), v.isLate)) < len(v.Leases)
 }
 
 // Member maintains the lease and the View of one server.

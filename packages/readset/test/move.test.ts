@@ -38,12 +38,12 @@ test("a client that has moved returns to its first server once that has room, an
 
   const temporary = await second.accept();
   await temporary.receive();
-  for (const state of [{ avoid: true }, { avoid: false, delayMs: 501 }]) {
+  for (const state of [{ avoid: true }, { avoid: false, delayMs: 201 }]) {
     Object.assign(hello, state);
     findFailbackTimer()!.arguments[0]();
     await expectUnusedSocket(first);
   }
-  hello.delayMs = 500;
+  hello.delayMs = 200;
   findFailbackTimer()!.arguments[0]();
   const request = await (await first.accept()).receive();
   assert.deepEqual([request.type, request.id], ["subscribe", id]);

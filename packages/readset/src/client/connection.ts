@@ -21,8 +21,8 @@ const STABLE_CONNECTION_MS = 5000;
 /** A client that is not on its first server dials it after a delay in this range, and returns once it has room. */
 const MIN_FAILBACK_DELAY_MS = 10_000;
 const MAX_FAILBACK_DELAY_MS = 70_000;
-/** The highest delay of a server that has room. A delay includes the round trip of most of its clients. */
-const MAX_ROOM_DELAY_MS = 500;
+/** The highest delay of a server that has room. */
+const MAX_ROOM_DELAY_MS = 200;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
