@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newExpiryCommand(), newIdleCommand(),
-		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
+		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(), newResumeCommand(),
 		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newLargeDataCommand(), newWorkerCommand())
 	return root
 }

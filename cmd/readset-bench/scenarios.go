@@ -17,10 +17,24 @@ func newDispatchCommand() *cobra.Command {
 		func(ctx context.Context) (*scenario.DispatchReport, error) { return scenario.RunDispatch(ctx, options) })
 	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "measured time")
 	command.Flags().Float64Var(&options.RateFactor, "rate-factor", 1, "multiplies the rates of mutations and churn, to find the sustainable load")
-	command.Flags().DurationVar(&options.RoundTrip, "round-trip", 0, "emulated round trip between any two nodes, and to the clients")
-	command.MarkFlagsMutuallyExclusive("urls", "round-trip")
-	moveToOwnNetwork(command, func() bool { return options.RoundTrip > 0 })
+	addRoundTripFlag(command, &options.RoundTrip)
 	return command
+}
+
+func newResumeCommand() *cobra.Command {
+	options := scenario.ResumeOptions{Options: scenario.Options{Scale: 0.05, SampleFraction: 0.02}}
+	command := newScenarioCommand("resume", "Measure the rate and the cost at which the subscriptions of a killed server resume", &options.Options,
+		func(ctx context.Context) (*scenario.ResumeReport, error) { return scenario.RunResume(ctx, options) })
+	command.Flags().IntVar(&options.RoundCount, "rounds", 4, "servers to kill, one after another")
+	command.Flags().DurationVar(&options.Duration, "duration", 8*time.Second, "measured time after each kill")
+	addRoundTripFlag(command, &options.RoundTrip)
+	return command
+}
+
+func addRoundTripFlag(command *cobra.Command, roundTrip *time.Duration) {
+	command.Flags().DurationVar(roundTrip, "round-trip", 0, "emulated round trip between any two nodes, and to the clients")
+	command.MarkFlagsMutuallyExclusive("urls", "round-trip")
+	moveToOwnNetwork(command, func() bool { return *roundTrip > 0 })
 }
 
 // moveToOwnNetwork makes command run in a new network namespace if isNeeded, which sees the parsed flags.

@@ -3,7 +3,13 @@
 // the measurements.
 package process
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
+
+// mutexProfileFraction samples one in so many waits for a mutex, for /debug/pprof/mutex.
+const mutexProfileFraction = 100
 
 var tuning, adapting sync.Once
 
@@ -12,6 +18,7 @@ var tuning, adapting sync.Once
 func Tune(memory Memory) {
 	tuning.Do(func() {
 		tuneSystem()
+		runtime.SetMutexProfileFraction(mutexProfileFraction)
 		if y, err := newYielder(); err == nil {
 			processYielder.Store(y)
 		}

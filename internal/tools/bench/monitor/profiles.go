@@ -18,11 +18,16 @@ func (m *Monitor) SaveMetrics(ctx context.Context, directory, label string) erro
 	return m.downloadFromAll(ctx, downloadTimeout, "/metrics", directory, label+".metrics")
 }
 
-// SaveProfiles writes a CPU profile of the next duration for each node, and a heap profile before and after that.
+// SaveProfiles writes a CPU and a mutex profile of the next duration for each node, and a heap profile before and after that.
 func (m *Monitor) SaveProfiles(ctx context.Context, directory string, duration time.Duration) error {
+	downloadPeriod := func(name, extension string) error {
+		return m.downloadFromAll(ctx, duration+downloadTimeout, fmt.Sprintf("/debug/pprof/%s?seconds=%d", name, int(duration.Seconds())), directory, extension)
+	}
+	mutexErrors := make(chan error, 1)
+	go func() { mutexErrors <- downloadPeriod("mutex", "mutex.pprof") }()
 	return errors.Join(
 		m.downloadFromAll(ctx, downloadTimeout, "/debug/pprof/heap", directory, "start.heap.pprof"),
-		m.downloadFromAll(ctx, duration+downloadTimeout, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())), directory, "cpu.pprof"),
+		downloadPeriod("profile", "cpu.pprof"), <-mutexErrors,
 		m.downloadFromAll(ctx, downloadTimeout, "/debug/pprof/heap", directory, "heap.pprof"))
 }
 

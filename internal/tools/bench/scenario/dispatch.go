@@ -105,23 +105,31 @@ func (r *run) makeTimeline(findings *checker.Findings, start, end history.Time) 
 	return timeline
 }
 
+// newDelayedVariant returns the plain variant if roundTrip is 0.
+func newDelayedVariant(roundTrip time.Duration) (variant, error) {
+	if roundTrip < 0 {
+		return variant{}, fmt.Errorf("--round-trip is %s; it must not be negative", roundTrip)
+	}
+	if roundTrip == 0 {
+		return variant{}, nil
+	}
+	return variant{hasOwnAddresses: true, prepare: func(ctx context.Context, r *run) error {
+		restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.AnyPeer, testbed.LinkConditions{Delay: roundTrip / 2})
+		if err == nil {
+			r.addCleanup(func() { _ = restore() }) // the namespace ends with the run
+		}
+		return err
+	}}, nil
+}
+
 // RunDispatch measures the steady workload.
 func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport, error) {
 	if options.Duration < time.Second || !(options.RateFactor > 0) {
 		return nil, fmt.Errorf("--duration is %s and --rate-factor is %g; they must be at least 1s and positive", options.Duration, options.RateFactor)
 	}
-	if options.RoundTrip < 0 {
-		return nil, fmt.Errorf("--round-trip is %s; it must not be negative", options.RoundTrip)
-	}
-	var delayed variant
-	if options.RoundTrip > 0 {
-		delayed = variant{hasOwnAddresses: true, prepare: func(ctx context.Context, r *run) error {
-			restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.AnyPeer, testbed.LinkConditions{Delay: options.RoundTrip / 2})
-			if err == nil {
-				r.addCleanup(func() { _ = restore() }) // the namespace ends with the run
-			}
-			return err
-		}}
+	delayed, err := newDelayedVariant(options.RoundTrip)
+	if err != nil {
+		return nil, err
 	}
 	return withRun(ctx, options.Options, delayed, func(ctx context.Context, r *run) (*DispatchReport, error) {
 		if err := r.pool.SetLoad(ctx, generator.Load{RateFactor: options.RateFactor}); err != nil {

@@ -256,10 +256,7 @@ func (m *hotMeasurement) makeRow(findings *checker.Findings, steady period, verd
 	if m.WriteCount == 0 {
 		bursts = whole
 	}
-	getExtra := func(read func(snapshot) float64) float64 {
-		steadyRate := (read(steady.end) - read(steady.start)) / steady.getSeconds()
-		return read(m.whole.end) - read(m.whole.start) - steadyRate*m.whole.getSeconds()
-	}
+	getExtra := func(read func(snapshot) float64) float64 { return m.whole.getExcess(steady, read) }
 	row := m.HotRow
 	row.Seconds, row.BystanderP99, row.Resume = divide(m.whole.getSeconds(), 1.0), getBystanderP99(bursts), summarize(whole.Resume)
 	row.Delivery = summarize(bursts.MergeClasses(func(class checker.Class) bool { return class.IsHub }).Delivery)

@@ -258,6 +258,12 @@ type period struct {
 
 func (p period) getSeconds() float64 { return (p.end.at - p.start.at).Seconds() }
 
+// getExcess returns the growth of a counter in p, less that which its rate in steady explains.
+func (p period) getExcess(steady period, read func(snapshot) float64) float64 {
+	steadyRate := (read(steady.end) - read(steady.start)) / steady.getSeconds()
+	return read(p.end) - read(p.start) - steadyRate*p.getSeconds()
+}
+
 // getCPUSeconds covers both tiers.
 func (p period) getCPUSeconds() float64 {
 	before, after := p.start.usage, p.end.usage
