@@ -5,6 +5,9 @@ import "sync"
 // Mailbox passes events to a handler that runs on a Pool, one call at a time. Each call gets all the events
 // that arrived since the last. It is safe for concurrent use.
 type Mailbox[Event any] struct {
+	// Route is that of the handler's jobs. It may be set before the first event.
+	Route Route
+
 	pool   *Pool
 	handle func([]Event)
 	worker *Worker // that runs handle
@@ -54,7 +57,7 @@ func (m *Mailbox[Event]) scheduleAndUnlock() {
 	m.needsRun, m.isScheduled = true, true
 	m.mutex.Unlock()
 	if !wasScheduled {
-		m.pool.Add(m)
+		m.pool.AddTo(m.Route, m)
 	}
 }
 
@@ -80,6 +83,6 @@ func (m *Mailbox[Event]) RunJob(w *Worker) {
 	isScheduled := m.isScheduled
 	m.mutex.Unlock()
 	if isScheduled {
-		m.pool.Add(m)
+		m.pool.AddTo(m.Route, m)
 	}
 }

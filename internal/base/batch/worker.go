@@ -209,6 +209,9 @@ func (w *Worker) stopRunning(now time.Duration) {
 // GetWaitTime returns how long the job was queued.
 func (w *Worker) GetWaitTime() time.Duration { return w.pool.host.Now() - w.job.time }
 
+// GetContinuationRoute returns the route of a job that continues this job.
+func (w *Worker) GetContinuationRoute() Route { return Route{Continuation, w.leaf.cause, w.leaf.flow} }
+
 // IsOverdue reports whether the job is a Mutation that has waited for MaxWaitTime. It was not admitted, and must only
 // refuse its request.
 func (w *Worker) IsOverdue() bool { return w.isOverdue }
@@ -253,7 +256,7 @@ func (w *Worker) EndBlocking() {
 		return
 	}
 	w.isResuming = true
-	p.pushJob(p.findOrAddLeaf(Route{Continuation, w.leaf.cause, w.leaf.flow}), resumption{worker: w}, now)
+	p.pushJob(p.findOrAddLeaf(w.GetContinuationRoute()), resumption{worker: w}, now)
 	p.startWorkerIfLate(now)
 	p.mutex.Unlock()
 	w.wake.Wait(host.Forever)

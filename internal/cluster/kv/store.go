@@ -22,6 +22,9 @@ type Store interface {
 	// Read returns one result per range, exact at the stamp. It waits only for locks on the keys
 	// that it returns or proves absent.
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)
+	// TryRead is Read without blocking or retries, and sends nothing before Flush. It retains ranges, and reports each once, in
+	// groups that do not wait for one another.
+	TryRead(at Stamp, ranges []ReadRange, timeout time.Duration, done ReadCallback)
 	// Commit makes one attempt to commit the transaction. A slow node can cause ErrOutcomeUnknown before the timeout.
 	Commit(transaction *Transaction, timeout time.Duration) (CommitResult, error)
 	// StartCommit is Commit without blocking, and sends nothing before Flush. It calls done once, perhaps
@@ -50,6 +53,10 @@ type Store interface {
 	// If skip returns true, no observer gets those commits, and the frontier does not wait for them. skip must not block or call the Store.
 	SetSpanFilter(skip func(span Span, stamp Stamp) bool)
 }
+
+// ReadCallback gets the results of a prefix of the ranges with the given indexes. The others have failed. It may be called before
+// TryRead returns, or on a task that receives from the network, and so must not block.
+type ReadCallback func(indexes []int, results []ReadResult)
 
 // Errors of Store. After every error of Commit but ErrOutcomeUnknown and ErrRequestExpired, the
 // attempt has not committed and never will.

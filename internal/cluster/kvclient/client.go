@@ -53,6 +53,7 @@ type Client struct {
 	*committer
 	*admin
 	dispatcher *dispatcher
+	tried      triedReads
 	timer      host.Timer
 }
 
@@ -60,7 +61,7 @@ var _ kv.Store = (*Client)(nil)
 
 // New returns a Client that listens on network and owns it.
 func New(h host.Host, network *mesh.Mesh, options Options) *Client {
-	c := &Client{endpoint: newEndpoint(h, network, newMetrics(options.Registerer))}
+	c := &Client{endpoint: newEndpoint(h, network, newMetrics(options.Registerer)), tried: triedReads{pending: map[uint64]*triedRead{}}}
 	c.router = newRouter(c.endpoint, options.Seeds, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
 	c.dispatcher = newDispatcher(c.router)
 	c.stampSource = newStampSource(c.dispatcher)
@@ -83,9 +84,9 @@ func (c *Client) Close() {
 	c.timer.Stop()
 	c.wake.Notify()
 	c.dispatcher.wakeOperations()
-	c.mutex.Unlock()
+	c.tried.expire(host.Forever)
 	c.outbox.ReleaseDeferred()
-	c.Flush()
+	c.unlockAndReport()
 	c.mesh.Close()
 }
 
@@ -96,10 +97,18 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 		c.receiveMessage(from, message, now)
 	}
 	c.observeRoutes(now)
-	finishedCommits := c.takeFinishedCommits()
+	c.unlockAndReport()
+}
+
+// unlockAndReport is unlockAndFlush, and then calls the callbacks of the commits and reads that have finished.
+func (c *Client) unlockAndReport() {
+	finishedCommits, finishedReads := c.takeFinishedCommits(), c.tried.takeFinished()
 	c.unlockAndFlush()
 	for _, finished := range finishedCommits {
 		finished.done(finished.result, nil)
+	}
+	for _, finished := range finishedReads {
+		finished.report()
 	}
 }
 
@@ -125,14 +134,14 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 	case *wire.Message_Failure:
 		c.observeFailure(body.Failure, now)
 	}
-	if !c.dispatcher.dispatchAnswer(message) {
+	if !c.dispatcher.dispatchAnswer(message) && !c.tried.receiveAnswer(message) {
 		c.receiveFetchAnswer(message, now)
 	}
 }
 
 func (c *Client) runTick() {
 	c.mutex.Lock()
-	defer c.unlockAndFlush()
+	defer c.unlockAndReport()
 	if c.isClosed {
 		return
 	}
@@ -144,6 +153,7 @@ func (c *Client) runTick() {
 	c.oracle.Tick(now)
 	c.follower.Tick(now)
 	c.continueLateCommits(now)
+	c.tried.expire(now)
 	c.observeRoutes(now)
 	c.resendFetches(now, false)
 }

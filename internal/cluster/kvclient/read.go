@@ -87,16 +87,6 @@ func hasKeys(span kv.Span) bool {
 	return bytes.Compare(span.Start, span.End) < 0
 }
 
-// findScanStart returns the newest route of the key at which a scan begins, or nil.
-func (r *reader) findScanStart(readRange kv.ReadRange) *route {
-	table := &r.router.table
-	if !readRange.Reverse {
-		return table.findRoute(readRange.Span.Start)
-	}
-	_, end := table.findSegments(readRange.Span)
-	return table.segments[end-1].route
-}
-
 // sendReads sends what is due, and returns when it should be called again.
 func (r *reader) sendReads() time.Duration {
 	wakeTime := host.Forever
@@ -124,8 +114,8 @@ func (r *reader) startReads() {
 	readsByRoute := map[*route]*regionRead{}
 	r.unsentIndexes = slices.DeleteFunc(r.unsentIndexes, func(index int) bool {
 		readRange := r.ranges[index]
-		leader := r.findScanStart(readRange)
-		if !leader.isUsable() {
+		leader := r.router.table.findScanLeader(readRange)
+		if leader == nil {
 			return false
 		}
 		read := readsByRoute[leader]
@@ -137,15 +127,20 @@ func (r *reader) startReads() {
 		}
 		body := read.message.GetRead()
 		read.indexes = append(read.indexes, index)
-		body.Ranges = append(body.Ranges, &wire.ReadRange{
-			Span:         wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
-			Reverse:      readRange.Reverse,
-			IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
-			ChangesAfter: readRange.ChangesAfter, ResumeTimestamp: readRange.ResumeTimestamp,
-			Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),
-		})
+		body.Ranges = append(body.Ranges, newReadRange(readRange, leader.Region))
 		return true
 	})
+}
+
+// newReadRange returns the part of readRange in region.
+func newReadRange(readRange kv.ReadRange, region *wire.Region) *wire.ReadRange {
+	return &wire.ReadRange{
+		Span:         wire.NewSpan(readRange.Span.Intersect(region.GetSpan())),
+		Reverse:      readRange.Reverse,
+		IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
+		ChangesAfter: readRange.ChangesAfter, ResumeTimestamp: readRange.ResumeTimestamp,
+		Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),
+	}
 }
 
 // collectAnswers stores the results that have arrived, and marks as unsent what must be asked again.
@@ -197,7 +192,7 @@ func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire
 
 func (r *reader) describeDelay() string {
 	for _, index := range r.unsentIndexes {
-		if last := r.findScanStart(r.ranges[index]); !last.isUsable() {
+		if last := r.router.table.findScanStart(r.ranges[index]); !last.isUsable() {
 			return describeLeaderless(last)
 		}
 	}

@@ -105,6 +105,23 @@ func (t *routeTable) findLeader(key []byte) *route {
 	return nil
 }
 
+// findScanStart returns the newest route of the key at which a scan begins, or nil.
+func (t *routeTable) findScanStart(readRange kv.ReadRange) *route {
+	if !readRange.Reverse {
+		return t.findRoute(readRange.Span.Start)
+	}
+	_, end := t.findSegments(readRange.Span)
+	return t.segments[end-1].route
+}
+
+// findScanLeader is findLeader for the key at which a scan begins.
+func (t *routeTable) findScanLeader(readRange kv.ReadRange) *route {
+	if found := t.findScanStart(readRange); found.isUsable() {
+		return found
+	}
+	return nil
+}
+
 // addRoute withdraws the routes that added overlaps. If one of them is newer, it withdraws added instead.
 func (t *routeTable) addRoute(added *route) {
 	span := added.Region.GetSpan()

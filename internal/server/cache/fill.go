@@ -121,43 +121,46 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 			deferred = append(deferred, ranges[index].Span.Start)
 			continue
 		}
-		fetched := version{key: ranges[index].Span.Start}
-		if len(result.Pairs) > 0 {
-			fetched.value = result.Pairs[0].Value
-		}
-		s.fetched[string(fetched.key)] = fetched.value
-		s.fetchedBytes += len(fetched.key) + len(fetched.value)
+		e := newPointEntry(ranges[index].Span.Start, result, own.timestamp)
+		s.fetched[string(e.getKey(0))] = e.getValue(0)
+		s.fetchedBytes += len(e.getKey(0)) + len(e.getValue(0))
 		if s.isResolved(frontier, ranges[index].Span) {
-			entries = append(entries, newEntry(validity{own.timestamp, noLimit}, []version{fetched}))
+			entries = append(entries, e)
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.installPoints(entries, own.timestamp, s.level)
+	for _, e := range entries {
+		c.installPoint(e, s.level)
+	}
+	c.enforceMemoryLimit()
 	c.finishFlight(own)
 	return deferred, flights
 }
 
-// installPoints caches entries that were read at timestamp. It requires c.mutex.
-func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usageLevel) {
-	if c.log.getFloor().Timestamp > timestamp {
+// newPointEntry packs the result of a read of key at timestamp.
+func newPointEntry(key []byte, result kv.ReadResult, timestamp kv.Timestamp) entry {
+	fetched := version{key: key}
+	if len(result.Pairs) > 0 {
+		fetched.value = result.Pairs[0].Value
+	}
+	return newEntry(validity{timestamp, noLimit}, []version{fetched})
+}
+
+// installPoint requires c.mutex, and a later call of enforceMemoryLimit.
+func (c *Cache) installPoint(e entry, level usageLevel) {
+	key, timestamp := e.getKey(0), e.getBase()
+	hash := c.hashKey(key)
+	if existing, old := c.points.findSlot(key, hash); existing != nil && old.isValidAt(timestamp) || c.log.getFloor().Timestamp > timestamp {
 		return
 	}
-	for _, e := range entries {
-		key := e.getKey(0)
-		hash := c.hashKey(key)
-		if existing, old := c.points.findSlot(key, hash); existing != nil && old.isValidAt(timestamp) {
-			continue
-		}
-		// Readers must never see the entry without its logged writes.
-		writes := c.findWrites(kv.Span{Start: key}, timestamp)
-		if len(writes) == 0 {
-			c.points.putEntry(e, hash, level)
-		} else if c.draftFill(e, writes) {
-			c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
-		}
+	// Readers must never see the entry without its logged writes.
+	writes := c.findWrites(kv.Span{Start: key}, timestamp)
+	if len(writes) == 0 {
+		c.points.putEntry(e, hash, level)
+	} else if c.draftFill(e, writes) {
+		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
 	}
-	c.enforceMemoryLimit()
 }
 
 // draftFill sets c.draft to e with writes, and reports whether the result is small enough to cache.

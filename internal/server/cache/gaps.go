@@ -57,7 +57,7 @@ func (c *Cache) extendOverGaps(request kv.ReadRange, prefix []byte) kv.ReadRange
 	if !state.wasLastEmpty || now < state.nextReadTime {
 		return request
 	}
-	if next := c.segments.root.findFirstStart(request.Span.End); next != nil && bytes.Compare(next, end) < 0 {
+	if next := c.segments.root.Load().findFirstStart(request.Span.End); next != nil && bytes.Compare(next, end) < 0 {
 		end = next
 	}
 	if bytes.Compare(end, request.Span.End) > 0 {

@@ -405,7 +405,7 @@ func (m *model) checkAccounting(t *rapid.T) {
 	defer c.mutex.Unlock()
 	require.LessOrEqual(t, c.getMemoryBytes(), c.maxBytes)
 	segmentBytes, nextStart := 0, kv.MaxKey
-	for cached := c.segments.root.findLast(nextStart, false); cached != nil; cached = c.segments.root.findLast(nextStart, false) {
+	for cached := c.segments.root.Load().findLast(nextStart, false); cached != nil; cached = c.segments.root.Load().findLast(nextStart, false) {
 		require.LessOrEqual(t, string(cached.span.End), string(nextStart), "segments overlap")
 		segmentBytes, nextStart = segmentBytes+cached.getMemoryBytes(), cached.span.Start
 	}

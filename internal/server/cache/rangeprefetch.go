@@ -24,6 +24,10 @@ func (s *Snapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount i
 	if len(requests) < 2 || s.err != nil {
 		return s.err
 	}
+	if s.canRequestLoad() {
+		s.requestLoad(requests)
+		return s.err
+	}
 	for requestIndex, result := range s.readStorage(requests) {
 		if result.IsSkipped {
 			continue

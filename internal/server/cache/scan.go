@@ -115,7 +115,9 @@ func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 			Reverse: progress.reverse,
 			Limit:   progress.chooseLimit(!s.options.IsQuery || s.isResolved(frontier, progress.remaining)),
 		}
-		if part, e = s.fetchWithGaps(request, isResolved, canWait); e != nil {
+		if s.canRequestLoad() {
+			s.requestLoad([]kv.ReadRange{request})
+		} else if part, e = s.fetchWithGaps(request, isResolved, canWait); e != nil {
 			return part, e
 		}
 	}

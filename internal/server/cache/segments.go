@@ -2,7 +2,7 @@ package cache
 
 import (
 	"bytes"
-	"sync"
+	"sync/atomic"
 
 	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -26,11 +26,9 @@ func (s *segment) getMemoryBytes() int {
 	return segmentOverheadBytes + len(s.span.Start) + len(s.span.End) + len(s.entry.load())
 }
 
-// segmentTree holds disjoint segments. Writers hold Cache.mutex, and also mutex while they add or
-// remove segments.
+// segmentTree holds disjoint segments. Writers hold Cache.mutex. Readers take no lock, and may miss a range that is being replaced.
 type segmentTree struct {
-	mutex     sync.RWMutex
-	root      *node
+	root      atomic.Pointer[node]
 	count     int
 	byteCount int
 	filter    keygroup.Filter // of the spans; Cache.mutex guards it
@@ -39,9 +37,7 @@ type segmentTree struct {
 // findSegment returns the segment that contains key or, if isBefore, the keys immediately below it.
 // It returns nil if there is none.
 func (t *segmentTree) findSegment(key []byte, isBefore bool) *segment {
-	t.mutex.RLock()
-	found := t.root.findLast(key, !isBefore)
-	t.mutex.RUnlock()
+	found := t.root.Load().findLast(key, !isBefore)
 	if found == nil {
 		return nil
 	}
@@ -55,7 +51,7 @@ func (t *segmentTree) findSegment(key []byte, isBefore bool) *segment {
 
 // findContaining is findSegment for a writer that does not need the content.
 func (t *segmentTree) findContaining(key []byte) *segment {
-	if found := t.root.findLast(key, true); found != nil && bytes.Compare(key, found.span.End) < 0 {
+	if found := t.root.Load().findLast(key, true); found != nil && bytes.Compare(key, found.span.End) < 0 {
 		return found
 	}
 	return nil
@@ -64,15 +60,13 @@ func (t *segmentTree) findContaining(key []byte) *segment {
 // replaceRange makes content the cached form of the range span, or uncaches span if content is nil.
 // Segments that overlap span keep their parts outside it.
 func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLevel) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	var overlapping []*segment
-	for old := t.root.findLast(span.End, false); old != nil && old.span.Overlaps(span); old = t.root.findLast(old.span.Start, false) {
+	for old := t.root.Load().findLast(span.End, false); old != nil && old.span.Overlaps(span); old = t.root.Load().findLast(old.span.Start, false) {
 		overlapping = append(overlapping, old)
 	}
 	for _, old := range overlapping {
 		level = max(level, old.usage.level.Load())
-		t.removeLocked(old)
+		t.removeSegment(old)
 		t.insertPart(old, kv.Span{Start: old.span.Start, End: span.Start})
 		t.insertPart(old, kv.Span{Start: span.End, End: old.span.End})
 	}
@@ -98,7 +92,7 @@ func (t *segmentTree) insertSplit(span kv.Span, valid validity, versions []versi
 	added := &segment{span: cloneSpan(span)}
 	added.entry.store(newEntry(valid, versions))
 	added.usage.raise(level)
-	t.root = updateRoot(t.root, added.span.Start, added)
+	t.root.Store(updateRoot(t.root.Load(), added.span.Start, added))
 	t.filter.AddRange(added.span)
 	t.count++
 	t.byteCount += added.getMemoryBytes()
@@ -139,21 +133,19 @@ func (t *segmentTree) updateSegment(target *segment, content *draft) {
 // next cursor.
 func (t *segmentTree) removeMatching(cursor []byte, count int, isRemoved func(*segment) bool) []byte {
 	for range min(count, t.count) {
-		current := t.root.findLast(cursor, false)
+		current := t.root.Load().findLast(cursor, false)
 		if current == nil {
-			current = t.root.findLast(kv.MaxKey, true)
+			current = t.root.Load().findLast(kv.MaxKey, true)
 		}
 		if cursor = current.span.Start; isRemoved(current) {
-			t.mutex.Lock()
-			t.removeLocked(current)
-			t.mutex.Unlock()
+			t.removeSegment(current)
 		}
 	}
 	return cursor
 }
 
-func (t *segmentTree) removeLocked(old *segment) {
-	t.root = updateRoot(t.root, old.span.Start, nil)
+func (t *segmentTree) removeSegment(old *segment) {
+	t.root.Store(updateRoot(t.root.Load(), old.span.Start, nil))
 	t.filter.RemoveRange(old.span)
 	t.count--
 	t.byteCount -= old.getMemoryBytes()

@@ -47,6 +47,8 @@ type Options struct {
 	CanAssumeAbsence bool
 	// ReadsGaps lets a scan that misses the cache also load the keys that follow it, in an index whose scans find nothing.
 	ReadsGaps bool
+	// Load, if set, lets a query fail with ErrNeedsLoad at a miss.
+	Load *Load
 	// Blocker, if set, is told of each wait for storage.
 	Blocker Blocker
 	// IsStalled, if set, reports whether the frontier of a key has stopped advancing. The run then fails
@@ -90,10 +92,11 @@ type Snapshot struct {
 
 // runState is the part of a Snapshot that has no memory to reuse.
 type runState struct {
-	options  Options
-	clock    function.Clock
-	level    usageLevel
-	deadline time.Duration
+	options Options
+	clock   function.Clock
+	level   usageLevel
+	// startTime is set only with Options.Timeout.
+	startTime, deadline time.Duration
 	// isFullyResolved caches that the whole key space has reached the snapshot.
 	isFullyResolved  bool
 	prefetchFrontier kv.Frontier
@@ -132,7 +135,8 @@ func (s *Snapshot) Begin(options Options) {
 		isFullyResolved: s.cache.GetFrontier().GetMinimum() >= options.At.Timestamp,
 	}
 	if options.Timeout != host.Forever {
-		s.deadline = s.cache.host.Now() + options.Timeout
+		s.startTime = s.cache.host.Now()
+		s.deadline = s.startTime + options.Timeout
 	}
 	if options.IsQuery {
 		s.level = usedByQuery
@@ -345,7 +349,12 @@ func (s *Snapshot) loadKeys(keys [][]byte, isRepeated bool) {
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	s.fetchKeys(slices.CompactFunc(keys, bytes.Equal))
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	if s.canRequestLoad() {
+		s.requestLoad(newPointRanges(keys))
+	} else {
+		s.fetchKeys(keys)
+	}
 }
 
 func (s *Snapshot) findPair(key []byte) kv.Pair {
@@ -389,6 +398,7 @@ func (s *Snapshot) IsUnchangedSince(readSet ReadSet, since kv.Timestamp) bool {
 func (s *Snapshot) SetBlocker(blocker Blocker) { s.options.Blocker = blocker }
 
 func (s *Snapshot) runBlocking(wait func()) {
+	s.options.Load = nil // a repetition would have to wait again
 	if blocker := s.options.Blocker; blocker != nil {
 		blocker.BeginBlocking()
 		defer blocker.EndBlocking()

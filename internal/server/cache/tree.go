@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -18,19 +19,22 @@ const (
 // general tree follows a pointer for each comparison. A node instead holds the prefix that all its
 // keys share, and the next 8 bytes of each, and is searched with one wait for memory.
 //
-// A node is removed when it is empty, and never merged. A nil node is an empty tree.
+// Readers take no lock. A node is immutable, except that a child may be replaced by a node with the same first segment. A node is
+// removed when it is empty, and never merged. A nil node is an empty tree.
 type node struct {
+	children            *[maxItemCount]atomic.Pointer[node] // nil in a leaf
 	count, prefixLength int32
 	prefix              [maxPrefixBytes]byte
 	heads               [maxItemCount]uint64
-	items               [maxItemCount]item
+	firsts              [maxItemCount]*segment // of a leaf, its segments; otherwise the first segment below each child
 }
 
-// item has a segment in a leaf, and a child elsewhere. key is the lowest start below it.
+// item is one position of a node.
 type item struct {
-	key     []byte
-	segment *segment
+	first   *segment
 	child   *node
+	head    uint64
+	hasHead bool
 }
 
 // countBelow returns the number of items whose key is below key, or equal to it if isInclusive.
@@ -52,7 +56,7 @@ func (n *node) countBelow(key []byte, isInclusive bool) int {
 		}
 	}
 	return lowerCount + sort.Search(equalCount, func(index int) bool {
-		order := bytes.Compare(n.items[lowerCount+index].key, key)
+		order := bytes.Compare(n.firsts[lowerCount+index].span.Start, key)
 		return order > 0 || order == 0 && !isInclusive
 	})
 }
@@ -65,11 +69,10 @@ func (n *node) findLast(key []byte, isInclusive bool) *segment {
 		if count == 0 {
 			break
 		}
-		found := &n.items[count-1]
-		if found.segment != nil {
-			return found.segment
+		if n.children == nil {
+			return n.firsts[count-1]
 		}
-		n = found.child
+		n = n.children[count-1].Load()
 	}
 	return nil
 }
@@ -79,62 +82,82 @@ func (n *node) findFirstStart(key []byte) (start []byte) {
 	for n != nil {
 		count := n.countBelow(key, false)
 		if count < int(n.count) {
-			start = n.items[count].key
+			start = n.firsts[count].span.Start
 		}
-		if count == 0 {
+		if count == 0 || n.children == nil {
 			break
 		}
-		n = n.items[count-1].child
+		n = n.children[count-1].Load()
 	}
 	return start
 }
 
-// replaceItems replaces the items [start, end) and returns the node, its two halves, or nothing, as
+// replaceItems returns a copy of the node in which replacements stand for the items [start, end), or its two halves, or nothing, as
 // the items of its parent.
 func (n *node) replaceItems(start, end int, replacements ...item) []item {
 	var buffer [maxItemCount + 1]item
-	items := slices.Replace(append(buffer[:0], n.items[:n.count]...), start, end, replacements...)
+	for index := range n.count {
+		buffer[index] = item{first: n.firsts[index], head: n.heads[index], hasHead: true}
+		if n.children != nil {
+			buffer[index].child = n.children[index].Load()
+		}
+	}
+	items, prefix := slices.Replace(buffer[:n.count], start, end, replacements...), n.prefix[:n.prefixLength]
 	switch half := len(items) / 2; {
 	case len(items) == 0:
 		return nil
 	case len(items) <= maxItemCount:
-		return []item{n.setItems(items)}
+		return []item{newParentItem(items, prefix)}
 	default:
-		return []item{n.setItems(items[:half]), new(node).setItems(items[half:])}
+		return []item{newParentItem(items[:half], prefix), newParentItem(items[half:], prefix)}
 	}
 }
 
-// setItems returns the node as an item of its parent.
-func (n *node) setItems(items []item) item {
-	first, last := items[0].key, items[len(items)-1].key
+// newParentItem returns a new node as an item of its parent. The heads of items follow headPrefix.
+func newParentItem(items []item, headPrefix []byte) item {
+	first, last := items[0].first.span.Start, items[len(items)-1].first.span.Start
 	length := 0
 	for length < min(len(first), len(last), maxPrefixBytes) && first[length] == last[length] {
 		length++
 	}
-	n.count, n.prefixLength = int32(copy(n.items[:], items)), int32(copy(n.prefix[:], first[:length]))
-	clear(n.items[n.count:])
-	for index := range items {
-		n.heads[index] = kv.GetKeyHead(items[index].key[length:])
+	n := &node{count: int32(len(items))}
+	n.prefixLength = int32(copy(n.prefix[:], first[:length]))
+	if items[0].child != nil {
+		n.children = new([maxItemCount]atomic.Pointer[node])
 	}
-	return item{key: first, child: n}
+	hasSamePrefix := bytes.Equal(first[:length], headPrefix)
+	for index, current := range items {
+		if !current.hasHead || !hasSamePrefix {
+			current.head = kv.GetKeyHead(current.first.span.Start[length:])
+		}
+		if n.heads[index], n.firsts[index] = current.head, current.first; n.children != nil {
+			n.children[index].Store(current.child)
+		}
+	}
+	return item{first: items[0].first, child: n}
 }
 
 // update inserts added at key, or removes the segment at key if added is nil. It returns what
-// replaceItems does, and whether that differs from the item that the parent has.
-func (n *node) update(key []byte, added *segment) (replacements []item, isChanged bool) {
-	count, first := n.countBelow(key, true), n.items[0].key
-	switch index := max(count-1, 0); {
-	case n.items[0].child != nil:
-		if replacements, isChanged = n.items[index].child.update(key, added); !isChanged {
-			return nil, false
-		}
-		replacements = n.replaceItems(index, index+1, replacements...)
-	case added != nil:
-		replacements = n.replaceItems(count, count, item{key: key, segment: added})
-	default:
-		replacements = n.replaceItems(index, index+1)
+// replaceItems does, unless the node stays in the tree.
+func (n *node) update(key []byte, added *segment) (replacements []item, isReplaced bool) {
+	count := n.countBelow(key, true)
+	index := max(count-1, 0)
+	switch {
+	case n.children == nil && added != nil:
+		return n.replaceItems(count, count, item{first: added}), true
+	case n.children == nil:
+		return n.replaceItems(index, index+1), true
 	}
-	return replacements, len(replacements) != 1 || !bytes.Equal(replacements[0].key, first)
+	replacements, isReplaced = n.children[index].Load().update(key, added)
+	switch {
+	case !isReplaced:
+		return nil, false
+	case len(replacements) == 1 && replacements[0].first == n.firsts[index]:
+		n.children[index].Store(replacements[0].child)
+		return nil, false
+	default:
+		return n.replaceItems(index, index+1, replacements...), true
+	}
 }
 
 // updateRoot is update for a tree, and returns its new root.
@@ -142,14 +165,17 @@ func updateRoot(root *node, key []byte, added *segment) *node {
 	if root == nil {
 		root = new(node)
 	}
-	switch replacements, isChanged := root.update(key, added); {
-	case isChanged && len(replacements) == 0:
+	switch replacements, isReplaced := root.update(key, added); {
+	case !isReplaced:
+	case len(replacements) == 0:
 		return nil
-	case len(replacements) == 2:
-		return new(node).setItems(replacements).child
-	case root.count == 1 && root.items[0].child != nil:
-		return root.items[0].child
+	case len(replacements) == 1:
+		root = replacements[0].child
 	default:
-		return root
+		root = newParentItem(replacements, nil).child
 	}
+	if root.count == 1 && root.children != nil {
+		return root.children[0].Load()
+	}
+	return root
 }

@@ -2,8 +2,11 @@ package cache
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,5 +53,32 @@ func TestTreeMatchesSortedSlice(t *testing.T) {
 			}
 		}
 		require.Equal(t, targetCount == 0, root == nil)
+	}
+}
+
+func TestTreeIsSearchedDuringUpdates(t *testing.T) {
+	newSpan := func(index int) kv.Span {
+		return kv.Span{Start: fmt.Appendf(nil, "%05d", index), End: fmt.Appendf(nil, "%05d!", index)}
+	}
+	const segmentCount, stableStride = 4000, 50
+	var tree segmentTree
+	for index := 0; index < segmentCount; index += stableStride {
+		tree.replaceRange(newSpan(index), &draft{}, usedByQuery)
+	}
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		defer isDone.Store(true)
+		for _, content := range []*draft{{}, nil} {
+			for _, index := range rand.Perm(segmentCount) {
+				if index%stableStride != 0 {
+					tree.replaceRange(newSpan(index), content, usedByQuery)
+				}
+			}
+		}
+	})
+	for index := 0; !isDone.Load(); index = (index + stableStride) % segmentCount {
+		require.NotNil(t, tree.findSegment(newSpan(index).Start, false), "segment %d", index)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/readset/readset/internal/base/poller"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 )
@@ -178,6 +179,10 @@ func (l *storageLink) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 
 func (l *storageLink) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	return callOverLink(l, timeout, func() ([]kv.ReadResult, error) { return l.Store.Read(at, ranges, timeout) })
+}
+
+func (l *storageLink) TryRead(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
+	kvtest.TryRead(host.NewSystem(), l, at, ranges, timeout, done)
 }
 
 func (l *storageLink) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {

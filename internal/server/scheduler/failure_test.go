@@ -140,8 +140,9 @@ func TestRunContinuesWhileStorageAnswersAndItHasASubscriber(t *testing.T) {
 		f.store.readDelay.Store(int64(readDelay))
 		open, collected := f.subscribe(newRequest("serial", "open")), f.subscribe(newRequest("serial", "collected"))
 		f.subscribe(newRequest("serial", "closed")).Close()
+		sleepFor(time.Second) // a first run ends at its first few misses
 		startCount.Store(0)
-		sleepFor(readTimeout + time.Second)
+		sleepFor(readTimeout)
 		require.EqualValues(t, 2, activeCount.Load())
 		require.Zero(t, startCount.Load())
 		sleepFor(readCount*readDelay - readTimeout - time.Second)

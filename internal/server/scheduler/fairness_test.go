@@ -486,7 +486,7 @@ func TestWritesThatInvalidateVeryManyQueriesCoalesce(t *testing.T) {
 		for index := range largeCount {
 			f.commit(strconv.Itoa(index), "->hot")
 			herd = append(herd, f.subscribe(newRequest("slow", strconv.Itoa(index))))
-			sleepFor(runTime)
+			sleepFor(3 * runTime) // a first run is repeated after each of its misses
 		}
 		f.write("hot", "first")
 		sleepFor(period)

@@ -59,6 +59,10 @@ func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Dur
 	return s.Store.Read(at, ranges, timeout-delay)
 }
 
+func (s *laggingStore) TryRead(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
+	kvtest.TryRead(host.NewSystem(), s, at, ranges, timeout, done)
+}
+
 func (s *laggingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	time.Sleep(time.Duration(s.stampDelay.Load()))
 	return s.Store.GetFreshStamp(timeout)

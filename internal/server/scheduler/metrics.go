@@ -11,10 +11,10 @@ import (
 )
 
 type metrics struct {
-	runs, firstRuns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
-	patches, patchChecks, patchMismatches                                        prometheus.Counter
-	rerunSeconds                                                                 prometheus.Observer
-	pushLatency                                                                  prometheus.Histogram
+	runs, firstRuns, repeatedRuns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
+	patches, patchChecks, patchMismatches                                                      prometheus.Counter
+	rerunSeconds                                                                               prometheus.Observer
+	pushLatency                                                                                prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
@@ -26,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
 		firstRuns:       newCounter("readset_query_first_runs_total", "Runs that gave a query its first result."),
 		runs:            newCounter("readset_query_runs_total", "Completed runs of queries: first runs and re-runs."),
 		abortedRuns:     newCounter("readset_query_aborted_runs_total", "Runs abandoned to wait for a frontier."),
+		repeatedRuns:    newCounter("readset_query_repeated_runs_total", "Attempts of first runs that ended at a cache miss."),
 		failedRuns:      newCounter("readset_query_failed_runs_total", "Runs that ended in a timeout, a limit or another unlabeled error."),
 		relabels:        newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
 		patches:         newCounter("readset_query_patches_total", "Results that were patched instead of computed by a run."),

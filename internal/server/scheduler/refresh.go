@@ -80,7 +80,7 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 		s.publishPatch(&r, w, &patched)
 	case canRun:
 		q.isCheckDue = false
-		s.runQuery(&r, w, callee, arguments, &patched)
+		s.runQuery(&r, w, callee, arguments, &patched, nil)
 	default:
 		s.awaitFrontier(&r, nil)
 		return isPatched
@@ -88,8 +88,8 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 	return true
 }
 
-// runQuery ends a refresh by a run. The run checks patched, unless that is zero.
-func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments []byte, patched *patchedRun) {
+// runQuery ends a refresh by a run. The run checks patched, unless that is zero. suspended is nil unless it repeats an attempt.
+func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments []byte, patched *patchedRun, suspended *firstRun) {
 	q := r.query
 	r.functionVersion = callee.Version()
 	startTime := s.host.Now()
@@ -99,10 +99,20 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
 	}
 	w.origin = function.Origin{Logger: s.logger, Function: q.profile.name}
-	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
-		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: isStalled, IsAbandoned: &q.isRemoved,
-	})
-	r.claimNames, w.running = w.running.claimNames, refresh{}
+	options := cache.Options{At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: isStalled, IsAbandoned: &q.isRemoved}
+	if suspended != nil {
+		options.Load, w.permit = &suspended.load, suspended.permit
+	} else if r.previous.result == nil {
+		options.Load, w.needsPermit = &w.load, true
+	}
+	outcome, err := w.runFunction(callee, arguments, r.identity, options)
+	permit := w.permit
+	r.claimNames, w.running, w.permit, w.needsPermit = w.running.claimNames, refresh{}, batch.Permit{}, false
+	if errors.Is(err, cache.ErrNeedsLoad) {
+		s.suspendRun(suspended, r, w, callee, arguments)
+		return
+	}
+	permit.Release(err == nil)
 	runTime := s.host.Now() - startTime
 	q.profile.meter.Record(&w.call, &outcome, err, runTime)
 	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {

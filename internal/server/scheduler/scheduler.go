@@ -54,6 +54,7 @@ type Scheduler struct {
 	host    host.Host
 	store   kv.Store
 	cache   *cache.Cache
+	loader  *cache.Loader
 	catalog function.Catalog
 	logger  *slog.Logger
 
@@ -116,6 +117,7 @@ func New(config Config) *Scheduler {
 		host:         config.Host,
 		store:        config.Store,
 		cache:        config.Cache,
+		loader:       config.Cache.NewLoader(config.Pool),
 		catalog:      config.Catalog,
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		startTime:    config.Host.Now(),

@@ -28,6 +28,7 @@ type worker struct {
 	stamp       kv.Stamp
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
+	load        cache.Load // of a first run, until its first miss
 }
 
 // frame records the run of a query or a subquery.
@@ -78,7 +79,6 @@ func (w *worker) BeginBlocking() {
 // runFunction leaves the read set in w.snapshot, and the trace in the first frame.
 func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
-	w.needsPermit, w.permit = options.IsQuery && options.Previous == nil, batch.Permit{}
 	w.stamp = options.At
 	w.snapshot.Begin(options)
 	outermost := w.getFrame(0)
@@ -87,7 +87,6 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	outcome, err := callee.Run(&w.call)
 	outermost.recorder.End()
 	w.snapshot.End()
-	w.permit.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)
 }
 

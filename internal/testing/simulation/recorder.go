@@ -26,15 +26,27 @@ func (r *recordingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) 
 }
 
 func (r *recordingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	w := r.world
 	results, err := r.Store.Read(at, ranges, timeout)
 	for index, result := range results {
-		readRange := ranges[index]
-		readRange.Span = kv.Span{Start: slices.Clone(readRange.Span.Start), End: slices.Clone(readRange.Span.End)}
-		result.Pairs = slices.Clone(result.Pairs)
-		w.history.Reads = append(w.history.Reads, history.Read{Time: w.Now(), Stamp: at, Range: readRange, Result: result})
+		r.recordRead(at, ranges[index], result)
 	}
 	return results, err
+}
+
+func (r *recordingStore) TryRead(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
+	r.Store.TryRead(at, ranges, timeout, func(indexes []int, results []kv.ReadResult) {
+		for index, result := range results {
+			r.recordRead(at, ranges[indexes[index]], result)
+		}
+		done(indexes, results)
+	})
+}
+
+func (r *recordingStore) recordRead(at kv.Stamp, readRange kv.ReadRange, result kv.ReadResult) {
+	w := r.world
+	readRange.Span = kv.Span{Start: slices.Clone(readRange.Span.Start), End: slices.Clone(readRange.Span.End)}
+	result.Pairs = slices.Clone(result.Pairs)
+	w.history.Reads = append(w.history.Reads, history.Read{Time: w.Now(), Stamp: at, Range: readRange, Result: result})
 }
 
 func (r *recordingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {

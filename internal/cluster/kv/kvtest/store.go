@@ -226,6 +226,21 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 // Flush implements kv.Store.
 func (*Store) Flush() {}
 
+// TryRead implements kv.Store.
+func (s *Store) TryRead(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
+	TryRead(s.host, s, at, ranges, timeout, done)
+}
+
+// TryRead implements kv.Store.TryRead by store.Read, for a store that replaces the Read of another. Each range is a group by itself.
+func TryRead(h host.Host, store kv.Store, at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
+	for index := range ranges {
+		h.Go(func() {
+			results, _ := store.Read(at, ranges[index:index+1], timeout) // a failure has no results
+			done([]int{index}, results)
+		})
+	}
+}
+
 // StartCommit implements kv.Store.
 func (s *Store) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
 	s.host.Go(func() { done(s.Commit(transaction, timeout)) })

@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const coldReadDelay = 10 * time.Millisecond
+
+func TestFirstRunsHoldNoWorkerAndShareReads(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const queryCount = 100
+		var activeCount atomic.Int64
+		f.program["counted"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			return getValue(call)
+		}}
+		f.commit("shared", "1")
+		for index := range queryCount {
+			f.commit(strconv.Itoa(index), "->shared")
+		}
+		f.store.readDelay.Store(int64(coldReadDelay))
+		var subscribers []*recorder
+		for index := range queryCount {
+			subscribers = append(subscribers, f.subscribe(newRequest("counted", strconv.Itoa(index))))
+		}
+		for range 2 {
+			require.Zero(t, activeCount.Load())
+			sleepFor(coldReadDelay)
+		}
+		for _, subscriber := range subscribers {
+			subscriber.requireEvents("1")
+		}
+		require.Less(t, f.store.GetReadCount(), queryCount*3/2, "a run joins the read of an older stamp")
+	})
+}
+
+func TestFirstRunSeesACommitDuringItsLoad(t *testing.T) {
+	for _, name := range []string{"get", "list"} {
+		runFixture(t, func(_ *testing.T, f *fixture) {
+			f.commit("a", "1")
+			f.store.readDelay.Store(int64(coldReadDelay))
+			subscriber := f.subscribe(newRequest(name, "a"))
+			f.write("a", "2")
+			sleepFor(time.Second)
+			subscriber.requireEvents("1", "2")
+		})
+	}
+}
+
+func TestFirstRunWaitsForStorageAfterAFailedLoad(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const readDelay = readTimeout / 4 // above the timeout of a load
+		f.commit("a", "1")
+		f.store.readDelay.Store(int64(readDelay))
+		subscriber := f.subscribe(newRequest("get", "a"))
+		sleepFor(2 * readDelay)
+		require.Contains(t, subscriber.getEvents(), "1")
+		require.EqualValues(t, 1, testutil.ToFloat64(f.metrics.repeatedRuns))
+	})
+}
+
+func TestSlowFirstRunIsNotRepeated(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(batch.LongJobTime)
+		f.commit("a", "->b", "b", "1")
+		subscriber := f.subscribe(newRequest("slow", "a"))
+		sleepFor(time.Second)
+		subscriber.requireEvents("1")
+		require.Zero(t, testutil.ToFloat64(f.metrics.repeatedRuns))
+	})
+}
