@@ -137,6 +137,8 @@ func getRegionID(message *wire.Message) uint64 {
 		return body.FindCommits.GetRegionId()
 	case *wire.Message_ReadRequests:
 		return body.ReadRequests.GetRegionId()
+	case *wire.Message_Ingest:
+		return body.Ingest.GetRegionId()
 	case *wire.Message_ExpireRequests:
 		return body.ExpireRequests.GetRegionId()
 	case *wire.Message_Split:

@@ -42,6 +42,8 @@ const (
 	ChangeLog
 	// GroupVersions stores the writes of each mutation of a group at that mutation's timestamp.
 	GroupVersions
+	// BulkJobs adds reads that divide a span, and the ingestion of a restore's pairs.
+	BulkJobs
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

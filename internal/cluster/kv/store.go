@@ -98,6 +98,10 @@ type ReadRange struct {
 	ChangesAfter Timestamp
 	// ResumeTimestamp, unless 0, omits the versions of the key Span.Start above it.
 	ResumeTimestamp Timestamp
+	// PartBytes, unless 0, asks instead for a NewPartPair of each part of a forward range, which must be the only one; see DivideSpan.
+	PartBytes int64
+	// IsBackground lets other reads pass this one in a busy store.
+	IsBackground bool
 	// CanSkip lets Store.Read leave this range unread once its other results have MinBytesBeforeSkip. A caller that
 	// does not know the sizes of many values can so bound its memory.
 	CanSkip bool

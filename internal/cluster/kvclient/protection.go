@@ -18,7 +18,13 @@ const (
 // ProtectSnapshot keeps the versions that a read at timestamp needs, until release. If the protection expires,
 // reads fail with kv.ErrSnapshotTooOld, so a failure to renew it needs no handling.
 func (a *admin) ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error) {
-	id := a.host.Uint64()
+	stop, err := a.StartProtection(timestamp, timeout)
+	return func() { stop(false) }, err
+}
+
+// StartProtection is ProtectSnapshot for a job that another process can resume. If keepsVersions, they outlive stop by protectionLifetime.
+func (a *admin) StartProtection(timestamp kv.Timestamp, timeout time.Duration) (stop func(keepsVersions bool), err error) {
+	id, lastLifetime := a.host.Uint64(), time.Duration(0)
 	setLifetime := func(lifetime, timeout time.Duration) error {
 		now, err := a.stamps.GetFreshStamp(timeout)
 		if err != nil {
@@ -34,10 +40,13 @@ func (a *admin) ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (
 		for !released.Wait(protectionRenewInterval) {
 			_ = setLifetime(protectionLifetime, protectionTimeout)
 		}
-		_ = setLifetime(0, protectionTimeout)
+		_ = setLifetime(lastLifetime, protectionTimeout)
 		ended.Notify()
 	})
-	return func() {
+	return func(keepsVersions bool) {
+		if keepsVersions {
+			lastLifetime = protectionLifetime
+		}
 		released.Notify()
 		ended.Wait(2 * protectionTimeout)
 	}, nil

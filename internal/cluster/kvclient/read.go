@@ -139,6 +139,7 @@ func newReadRange(readRange kv.ReadRange, region *wire.Region) *wire.ReadRange {
 		Reverse:      readRange.Reverse,
 		IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
 		ChangesAfter: readRange.ChangesAfter, ResumeTimestamp: readRange.ResumeTimestamp,
+		PartBytes: uint64(readRange.PartBytes), IsBackground: readRange.IsBackground,
 		Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),
 	}
 }

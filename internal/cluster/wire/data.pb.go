@@ -375,6 +375,8 @@ type ReadRange struct {
 	IncludesExpired bool                   `protobuf:"varint,30,opt,name=includes_expired,json=includesExpired,proto3" json:"includes_expired,omitempty"`
 	ChangesAfter    uint64                 `protobuf:"varint,31,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	ResumeTimestamp uint64                 `protobuf:"varint,32,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
+	PartBytes       uint64                 `protobuf:"varint,33,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	IsBackground    bool                   `protobuf:"varint,34,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // that of the first range counts
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -458,6 +460,84 @@ func (x *ReadRange) GetResumeTimestamp() uint64 {
 	return 0
 }
 
+func (x *ReadRange) GetPartBytes() uint64 {
+	if x != nil {
+		return x.PartBytes
+	}
+	return 0
+}
+
+func (x *ReadRange) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+// Ingest stores pairs of a restore at the timestamp of stamp, without a transaction, an intent or a change in the feed. Answer: Done.
+//
+// That is safe because stamp has kv.RestoringFlag. No server reads a table, or caches one, until a later stamp. And a leader refuses the
+// request if its log may have a later write, so a copy that is delayed beyond a delete cannot bring a row back.
+type Ingest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RegionId        uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Stamp           *Stamp                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	CompressedPairs []byte                 `protobuf:"bytes,3,opt,name=compressed_pairs,json=compressedPairs,proto3" json:"compressed_pairs,omitempty"` // an S2 block of kv.PackedPairs, which ascend and have keys of tables
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Ingest) Reset() {
+	*x = Ingest{}
+	mi := &file_data_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ingest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ingest) ProtoMessage() {}
+
+func (x *Ingest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
+func (*Ingest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ingest) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *Ingest) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Ingest) GetCompressedPairs() []byte {
+	if x != nil {
+		return x.CompressedPairs
+	}
+	return nil
+}
+
 // ReadReply answers a non-empty prefix of Read.ranges. Ask again for the rest.
 type ReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +548,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +560,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +573,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{6}
+	return file_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadReply) GetResults() []*ReadResult {
@@ -519,7 +599,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +611,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +624,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{7}
+	return file_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResult) GetPairs() []byte {
@@ -609,7 +689,7 @@ type MergeAttempt struct {
 
 func (x *MergeAttempt) Reset() {
 	*x = MergeAttempt{}
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +701,7 @@ func (x *MergeAttempt) String() string {
 func (*MergeAttempt) ProtoMessage() {}
 
 func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +714,7 @@ func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeAttempt.ProtoReflect.Descriptor instead.
 func (*MergeAttempt) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
+	return file_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MergeAttempt) GetTargetId() uint64 {
@@ -692,7 +772,7 @@ const file_data_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
-	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xfe\x01\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xc2\x02\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
@@ -700,7 +780,14 @@ const file_data_proto_rawDesc = "" +
 	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\x12)\n" +
 	"\x10includes_expired\x18\x1e \x01(\bR\x0fincludesExpired\x12#\n" +
 	"\rchanges_after\x18\x1f \x01(\x04R\fchangesAfter\x12)\n" +
-	"\x10resume_timestamp\x18  \x01(\x04R\x0fresumeTimestamp\":\n" +
+	"\x10resume_timestamp\x18  \x01(\x04R\x0fresumeTimestamp\x12\x1d\n" +
+	"\n" +
+	"part_bytes\x18! \x01(\x04R\tpartBytes\x12#\n" +
+	"\ris_background\x18\" \x01(\bR\fisBackground\"v\n" +
+	"\x06Ingest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12)\n" +
+	"\x10compressed_pairs\x18\x03 \x01(\fR\x0fcompressedPairs\":\n" +
 	"\tReadReply\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"\x94\x02\n" +
 	"\n" +
@@ -734,7 +821,7 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_data_proto_goTypes = []any{
 	(*Stamp)(nil),         // 0: readset.Stamp
 	(*Span)(nil),          // 1: readset.Span
@@ -742,23 +829,25 @@ var file_data_proto_goTypes = []any{
 	(*Replica)(nil),       // 3: readset.Replica
 	(*Read)(nil),          // 4: readset.Read
 	(*ReadRange)(nil),     // 5: readset.ReadRange
-	(*ReadReply)(nil),     // 6: readset.ReadReply
-	(*ReadResult)(nil),    // 7: readset.ReadResult
-	(*MergeAttempt)(nil),  // 8: readset.MergeAttempt
-	(*TransactionID)(nil), // 9: readset.TransactionID
+	(*Ingest)(nil),        // 6: readset.Ingest
+	(*ReadReply)(nil),     // 7: readset.ReadReply
+	(*ReadResult)(nil),    // 8: readset.ReadResult
+	(*MergeAttempt)(nil),  // 9: readset.MergeAttempt
+	(*TransactionID)(nil), // 10: readset.TransactionID
 }
 var file_data_proto_depIdxs = []int32{
-	3, // 0: readset.Region.replicas:type_name -> readset.Replica
-	0, // 1: readset.Read.stamp:type_name -> readset.Stamp
-	5, // 2: readset.Read.ranges:type_name -> readset.ReadRange
-	1, // 3: readset.ReadRange.span:type_name -> readset.Span
-	7, // 4: readset.ReadReply.results:type_name -> readset.ReadResult
-	9, // 5: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: readset.Region.replicas:type_name -> readset.Replica
+	0,  // 1: readset.Read.stamp:type_name -> readset.Stamp
+	5,  // 2: readset.Read.ranges:type_name -> readset.ReadRange
+	1,  // 3: readset.ReadRange.span:type_name -> readset.Span
+	0,  // 4: readset.Ingest.stamp:type_name -> readset.Stamp
+	8,  // 5: readset.ReadReply.results:type_name -> readset.ReadResult
+	10, // 6: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -773,7 +862,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,6 +147,7 @@ type Message struct {
 	//	*Message_FindCommits
 	//	*Message_FoundCommits
 	//	*Message_MergeStep
+	//	*Message_Ingest
 	//	*Message_AdoptStore
 	//	*Message_AdoptionState
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -556,6 +557,15 @@ func (x *Message) GetMergeStep() *MergeStep {
 	return nil
 }
 
+func (x *Message) GetIngest() *Ingest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Ingest); ok {
+			return x.Ingest
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAdoptStore() *AdoptStore {
 	if x != nil {
 		if x, ok := x.Body.(*Message_AdoptStore); ok {
@@ -734,6 +744,10 @@ type Message_MergeStep struct {
 	MergeStep *MergeStep `protobuf:"bytes,50,opt,name=merge_step,json=mergeStep,proto3,oneof"`
 }
 
+type Message_Ingest struct {
+	Ingest *Ingest `protobuf:"bytes,55,opt,name=ingest,proto3,oneof"`
+}
+
 type Message_AdoptStore struct {
 	AdoptStore *AdoptStore `protobuf:"bytes,60,opt,name=adopt_store,json=adoptStore,proto3,oneof"`
 }
@@ -819,6 +833,8 @@ func (*Message_FindCommits) isMessage_Body() {}
 func (*Message_FoundCommits) isMessage_Body() {}
 
 func (*Message_MergeStep) isMessage_Body() {}
+
+func (*Message_Ingest) isMessage_Body() {}
 
 func (*Message_AdoptStore) isMessage_Body() {}
 
@@ -951,7 +967,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xf5\x12\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xa0\x13\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -1005,7 +1021,8 @@ const file_message_proto_rawDesc = "" +
 	"\ffind_commits\x18' \x01(\v2\x14.readset.FindCommitsH\x00R\vfindCommits\x12<\n" +
 	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x123\n" +
 	"\n" +
-	"merge_step\x182 \x01(\v2\x12.readset.MergeStepH\x00R\tmergeStep\x126\n" +
+	"merge_step\x182 \x01(\v2\x12.readset.MergeStepH\x00R\tmergeStep\x12)\n" +
+	"\x06ingest\x187 \x01(\v2\x0f.readset.IngestH\x00R\x06ingest\x126\n" +
 	"\vadopt_store\x18< \x01(\v2\x13.readset.AdoptStoreH\x00R\n" +
 	"adoptStore\x12?\n" +
 	"\x0eadoption_state\x18= \x01(\v2\x16.readset.AdoptionStateH\x00R\radoptionStateB\x06\n" +
@@ -1093,8 +1110,9 @@ var file_message_proto_goTypes = []any{
 	(*FindCommits)(nil),        // 38: readset.FindCommits
 	(*FoundCommits)(nil),       // 39: readset.FoundCommits
 	(*MergeStep)(nil),          // 40: readset.MergeStep
-	(*AdoptStore)(nil),         // 41: readset.AdoptStore
-	(*AdoptionState)(nil),      // 42: readset.AdoptionState
+	(*Ingest)(nil),             // 41: readset.Ingest
+	(*AdoptStore)(nil),         // 42: readset.AdoptStore
+	(*AdoptionState)(nil),      // 43: readset.AdoptionState
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1136,14 +1154,15 @@ var file_message_proto_depIdxs = []int32{
 	38, // 36: readset.Message.find_commits:type_name -> readset.FindCommits
 	39, // 37: readset.Message.found_commits:type_name -> readset.FoundCommits
 	40, // 38: readset.Message.merge_step:type_name -> readset.MergeStep
-	41, // 39: readset.Message.adopt_store:type_name -> readset.AdoptStore
-	42, // 40: readset.Message.adoption_state:type_name -> readset.AdoptionState
-	0,  // 41: readset.Failure.code:type_name -> readset.Failure.Code
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	41, // 39: readset.Message.ingest:type_name -> readset.Ingest
+	42, // 40: readset.Message.adopt_store:type_name -> readset.AdoptStore
+	43, // 41: readset.Message.adoption_state:type_name -> readset.AdoptionState
+	0,  // 42: readset.Failure.code:type_name -> readset.Failure.Code
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1197,6 +1216,7 @@ func file_message_proto_init() {
 		(*Message_FindCommits)(nil),
 		(*Message_FoundCommits)(nil),
 		(*Message_MergeStep)(nil),
+		(*Message_Ingest)(nil),
 		(*Message_AdoptStore)(nil),
 		(*Message_AdoptionState)(nil),
 	}

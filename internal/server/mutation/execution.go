@@ -152,7 +152,11 @@ func (e *execution) setGrouped(isGrouped bool) {
 	}
 }
 
-func (e *execution) handleCommit(timestamp kv.Timestamp) { e.finish(e.record.toReply(timestamp)) }
+func (e *execution) handleCommit(timestamp kv.Timestamp) {
+	t := e.executor.transactor
+	t.Throttle.ObserveLatency(e.startTime, t.host.Now())
+	e.finish(e.record.toReply(timestamp))
+}
 
 func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
 	e.finish(e.decodeDuplicate(committed, e.record.fingerprint))

@@ -21,6 +21,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/throttle"
 )
 
 // Config holds the dependencies of a Transactor. Registerer may be nil.
@@ -34,6 +35,9 @@ type Config struct {
 // Transactor commits transactions, and retries them across conflicts and failures. It is safe for
 // concurrent use.
 type Transactor struct {
+	// Throttle observes the mutations of clients. Bulk jobs acquire it for each batch.
+	Throttle *throttle.Throttle
+
 	host      host.Host
 	store     kv.Store
 	cache     *cache.Cache
@@ -48,10 +52,11 @@ type Transactor struct {
 // NewTransactor returns a Transactor.
 func NewTransactor(config Config) *Transactor {
 	t := &Transactor{
-		host:   config.Host,
-		store:  config.Store,
-		cache:  config.Cache,
-		queues: keyQueues{owners: map[uint64]*transaction{}, lastTurns: map[uint64]*turn{}},
+		Throttle: throttle.New(config.Host),
+		host:     config.Host,
+		store:    config.Store,
+		cache:    config.Cache,
+		queues:   keyQueues{owners: map[uint64]*transaction{}, lastTurns: map[uint64]*turn{}},
 	}
 	t.metrics = newMetrics(config.Registerer)
 	return t

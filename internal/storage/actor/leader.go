@@ -156,6 +156,8 @@ func (l *leader) receiveWithQuorum(to wire.Requester, message *wire.Message) boo
 		l.transactions.ReceiveQuery(to, body.QueryTransaction)
 	case *wire.Message_Reserve:
 		l.transactions.ReceiveReserve(to, body.Reserve)
+	case *wire.Message_Ingest:
+		l.receiveIngest(to, body.Ingest)
 	case *wire.Message_ExpireRequests:
 		l.expireRequests(to, body.ExpireRequests)
 	case *wire.Message_Split:
@@ -264,7 +266,7 @@ func (l *leader) proposeQueued() {
 		for byteCount := 0; count < len(commands) && byteCount < maxEntryBytes; count++ {
 			isRoutine = isRoutine && !concernsFollowers(commands[count])
 			prepare := commands[count].GetPrepare()
-			byteCount += len(prepare.GetWrites()) + len(prepare.GetReads())
+			byteCount += len(prepare.GetWrites()) + len(prepare.GetGroupVersions()) + len(prepare.GetReads()) + len(commands[count].GetIngest().GetCompressedPairs())
 			for _, record := range prepare.GetRecords() {
 				byteCount += len(record.Reply)
 			}

@@ -29,9 +29,10 @@ const (
 type pendingRead struct {
 	to wire.Requester
 	// attempt answers the request, or registers the result of leader.suspendRead.
-	attempt  func()
-	deadline time.Duration // 0 until it has waited
-	isDone   bool
+	attempt      func()
+	deadline     time.Duration // 0 until it has waited
+	isDone       bool
+	isBackground bool
 }
 
 // requestSet holds the reads in progress. It is safe for concurrent use.
@@ -149,7 +150,7 @@ func (l *leader) checkConfirmed(read *pendingRead, timestamp kv.Timestamp) bool 
 }
 
 func (l *leader) receiveRead(to wire.Requester, request *wire.Read) {
-	read := &pendingRead{to: to}
+	read := &pendingRead{to: to, isBackground: len(request.GetRanges()) > 0 && request.Ranges[0].IsBackground}
 	read.attempt = func() { l.tryRead(read, request) }
 	l.startRead(read, max(request.GetStamp().GetTimestamp(), request.GetRequiredConfirmation()))
 }
@@ -175,7 +176,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	var locks []ignoredLock
 	for _, requested := range request.GetRanges() {
 		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit), IncludesExpired: requested.IncludesExpired}
-		clipped.ChangesAfter, clipped.ResumeTimestamp = requested.ChangesAfter, requested.ResumeTimestamp
+		clipped.ChangesAfter, clipped.ResumeTimestamp, clipped.PartBytes = requested.ChangesAfter, requested.ResumeTimestamp, int64(requested.PartBytes)
 		var blocker txn.Blocker
 		var isLocked bool
 		if requested.IgnoresLocks {
@@ -220,7 +221,11 @@ type ignoredLock struct {
 func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) (*wire.Message, error)) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	read.isDone = true
-	l.table.ReadPool.AddTo(batch.Route{Class: batch.Continuation, Cause: &l.readFlow}, batch.JobFunc(func(*batch.Worker) {
+	route := batch.Route{Class: batch.Continuation, Cause: &l.readFlow}
+	if read.isBackground {
+		route = batch.Route{Class: batch.Background}
+	}
+	l.table.ReadPool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 		answer, err := readAnswer(reader)
 		switch l.activeReads.remove(read.to); {
 		case err != nil:

@@ -2,7 +2,11 @@
 // crashable in-memory tree in the simulation.
 package engine
 
-import "github.com/readset/readset/internal/cluster/kv"
+import (
+	"iter"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
 
 // Engine is a durable map ordered by bytes.Compare. It is safe for concurrent use. Any error is a
 // disk failure, after which the node stops.
@@ -18,6 +22,9 @@ type Engine interface {
 	NewSnapshot() Snapshot
 	// NewIngestion prepares to replace all contents of spans, which are sorted, disjoint ranges.
 	NewIngestion(spans []kv.Span) (Ingestion, error)
+	// AddTable atomically and durably sets pairs, whose keys ascend, after making every committed batch durable. Where the engine has no
+	// keys between them, it never has to write them again. It keeps neither a key nor a value.
+	AddTable(pairs iter.Seq2[[]byte, []byte]) error
 	// GetLog returns the write-ahead log, whose durability is independent of that of the batches.
 	GetLog() Log
 	// IsCopy reports whether the engine was opened on a copy of a store's files, which may be outdated. So does each later

@@ -88,18 +88,24 @@ func (i *pebbleIngestion) startTables(tableCount int) error {
 		if err := i.finishTable(); err != nil {
 			return err
 		}
-		path := filepath.Join(i.engine.stagingDirectory, rand.Text()+".sst")
-		file, err := i.engine.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		path, writer, err := i.engine.createStagedTable()
 		if err != nil {
-			return fmt.Errorf("create staged table: %w", err)
+			return err
 		}
-		i.paths = append(i.paths, path)
-		// Syncing in steps keeps one large final sync from delaying the log's syncs.
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: i.engine.options.BytesPerSync})
-		options := i.engine.options.MakeWriterOptions(0, i.engine.db.TableFormat())
-		i.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+		i.paths, i.writer = append(i.paths, path), writer
 	}
 	return nil
+}
+
+func (e *pebbleEngine) createStagedTable() (path string, _ *sstable.Writer, _ error) {
+	path = filepath.Join(e.stagingDirectory, rand.Text()+".sst")
+	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, fmt.Errorf("create staged table: %w", err)
+	}
+	// Syncing in steps keeps one large final sync from delaying the log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.db.TableFormat())), nil
 }
 
 func (i *pebbleIngestion) finishTable() error {

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -261,6 +262,18 @@ func (b *memoryBatch) Commit() error {
 	operations := b.operations
 	b.operations = nil
 	return b.engine.commit(operations, false)
+}
+
+// AddTable implements Engine.
+func (m *Memory) AddTable(pairs iter.Seq2[[]byte, []byte]) error {
+	var batch memoryBatch
+	for key, value := range pairs {
+		batch.Set(key, value)
+	}
+	if err := m.Sync(); err != nil {
+		return err
+	}
+	return m.commit(batch.operations, true)
 }
 
 // NewIngestion implements Engine.

@@ -1582,6 +1582,7 @@ type Command struct {
 	//	*Command_Thaw
 	//	*Command_Merge
 	//	*Command_AbortMerge
+	//	*Command_Ingest
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1723,6 +1724,15 @@ func (x *Command) GetAbortMerge() *MergeAttempt {
 	return nil
 }
 
+func (x *Command) GetIngest() *Ingest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Ingest); ok {
+			return x.Ingest
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1773,6 +1783,10 @@ type Command_AbortMerge struct {
 	AbortMerge *MergeAttempt `protobuf:"bytes,23,opt,name=abort_merge,json=abortMerge,proto3,oneof"`
 }
 
+type Command_Ingest struct {
+	Ingest *Ingest `protobuf:"bytes,30,opt,name=ingest,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Body() {}
 
 func (*Command_Resolve) isCommand_Body() {}
@@ -1795,6 +1809,61 @@ func (*Command_Merge) isCommand_Body() {}
 
 func (*Command_AbortMerge) isCommand_Body() {}
 
+func (*Command_Ingest) isCommand_Body() {}
+
+// Ingest is a wire.Ingest.
+type Ingest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp       uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	CompressedPairs []byte                 `protobuf:"bytes,2,opt,name=compressed_pairs,json=compressedPairs,proto3" json:"compressed_pairs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Ingest) Reset() {
+	*x = Ingest{}
+	mi := &file_format_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ingest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ingest) ProtoMessage() {}
+
+func (x *Ingest) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
+func (*Ingest) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Ingest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Ingest) GetCompressedPairs() []byte {
+	if x != nil {
+		return x.CompressedPairs
+	}
+	return nil
+}
+
 type TransactionID struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTimestamp uint64                 `protobuf:"varint,1,opt,name=snapshot_timestamp,json=snapshotTimestamp,proto3" json:"snapshot_timestamp,omitempty"`
@@ -1805,7 +1874,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1886,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1899,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{22}
+	return file_format_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransactionID) GetSnapshotTimestamp() uint64 {
@@ -1857,7 +1926,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1938,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1951,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{23}
+	return file_format_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Priority) GetTimestamp() uint64 {
@@ -1920,7 +1989,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2001,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2014,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{24}
+	return file_format_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prepare) GetId() *TransactionID {
@@ -2036,7 +2105,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2117,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2130,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Participant) GetRegionId() uint64 {
@@ -2099,7 +2168,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2180,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2193,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestRecord) GetRoutingKey() []byte {
@@ -2181,7 +2250,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2262,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2275,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Resolve) GetId() *TransactionID {
@@ -2245,7 +2314,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2326,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2339,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcomes) GetSnapshotTimestamps() []uint64 {
@@ -2325,7 +2394,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2406,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2419,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredRequest) GetCommitTimestamp() uint64 {
@@ -2381,7 +2450,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2462,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2475,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -2463,7 +2532,7 @@ type MergeAttempt struct {
 
 func (x *MergeAttempt) Reset() {
 	*x = MergeAttempt{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2544,7 @@ func (x *MergeAttempt) String() string {
 func (*MergeAttempt) ProtoMessage() {}
 
 func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2557,7 @@ func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeAttempt.ProtoReflect.Descriptor instead.
 func (*MergeAttempt) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MergeAttempt) GetTargetId() uint64 {
@@ -2524,7 +2593,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2605,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2618,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Freeze) GetAttempt() *MergeAttempt {
@@ -2584,7 +2653,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2665,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2678,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Merge) GetAttempt() *MergeAttempt {
@@ -2639,7 +2708,7 @@ type RetainedOutcomes struct {
 
 func (x *RetainedOutcomes) Reset() {
 	*x = RetainedOutcomes{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2720,7 @@ func (x *RetainedOutcomes) String() string {
 func (*RetainedOutcomes) ProtoMessage() {}
 
 func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2733,7 @@ func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutcomes.ProtoReflect.Descriptor instead.
 func (*RetainedOutcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetainedOutcomes) GetTransactionFloor() uint64 {
@@ -2709,7 +2778,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2790,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2803,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -2834,7 +2903,7 @@ type BucketMeasurement struct {
 
 func (x *BucketMeasurement) Reset() {
 	*x = BucketMeasurement{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2915,7 @@ func (x *BucketMeasurement) String() string {
 func (*BucketMeasurement) ProtoMessage() {}
 
 func (x *BucketMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2928,7 @@ func (x *BucketMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketMeasurement.ProtoReflect.Descriptor instead.
 func (*BucketMeasurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BucketMeasurement) GetSpan() *Span {
@@ -2901,7 +2970,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2982,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2995,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{37}
+	return file_format_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -2974,7 +3043,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3055,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3068,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{38}
+	return file_format_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -3195,7 +3264,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3276,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[39]
+	mi := &file_format_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3289,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{39}
+	return file_format_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -3251,7 +3320,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3332,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3345,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{40}
+	return file_format_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -3325,7 +3394,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3406,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3419,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{41}
+	return file_format_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -3396,7 +3465,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3477,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3490,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{42}
+	return file_format_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -3538,7 +3607,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3619,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3632,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{43}
+	return file_format_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -3674,7 +3743,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3755,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3768,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{44}
+	return file_format_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -3731,7 +3800,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[45]
+	mi := &file_format_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3812,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[45]
+	mi := &file_format_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3825,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{45}
+	return file_format_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -3818,7 +3887,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[46]
+	mi := &file_format_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3899,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[46]
+	mi := &file_format_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3912,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{46}
+	return file_format_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -3869,7 +3938,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[47]
+	mi := &file_format_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3950,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[47]
+	mi := &file_format_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3963,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{47}
+	return file_format_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -3915,7 +3984,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[48]
+	mi := &file_format_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3996,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[48]
+	mi := &file_format_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4009,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{48}
+	return file_format_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -4103,7 +4172,7 @@ const file_format_proto_rawDesc = "" +
 	"\rlegacy_refuse\x18\x04 \x01(\v2\x1c.readset.format.LegacyRefuseR\flegacyRefuse\x128\n" +
 	"\flegacy_split\x18\x05 \x01(\v2\x15.readset.format.SplitR\vlegacySplit\x12>\n" +
 	"\x0elegacy_collect\x18\x06 \x01(\v2\x17.readset.format.CollectR\rlegacyCollect\x12A\n" +
-	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\xef\x04\n" +
+	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\xa1\x05\n" +
 	"\aCommand\x123\n" +
 	"\aprepare\x18\x01 \x01(\v2\x17.readset.format.PrepareH\x00R\aprepare\x123\n" +
 	"\aresolve\x18\x02 \x01(\v2\x17.readset.format.ResolveH\x00R\aresolve\x127\n" +
@@ -4116,8 +4185,12 @@ const file_format_proto_rawDesc = "" +
 	"\x04thaw\x18\x15 \x01(\v2\x1c.readset.format.MergeAttemptH\x00R\x04thaw\x12-\n" +
 	"\x05merge\x18\x16 \x01(\v2\x15.readset.format.MergeH\x00R\x05merge\x12?\n" +
 	"\vabort_merge\x18\x17 \x01(\v2\x1c.readset.format.MergeAttemptH\x00R\n" +
-	"abortMergeB\x06\n" +
-	"\x04body\"T\n" +
+	"abortMerge\x120\n" +
+	"\x06ingest\x18\x1e \x01(\v2\x16.readset.format.IngestH\x00R\x06ingestB\x06\n" +
+	"\x04body\"Q\n" +
+	"\x06Ingest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12)\n" +
+	"\x10compressed_pairs\x18\x02 \x01(\fR\x0fcompressedPairs\"T\n" +
 	"\rTransactionID\x12-\n" +
 	"\x12snapshot_timestamp\x18\x01 \x01(\x04R\x11snapshotTimestamp\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
@@ -4323,7 +4396,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -4347,33 +4420,34 @@ var file_format_proto_goTypes = []any{
 	(*PinnedVoters)(nil),              // 19: readset.format.PinnedVoters
 	(*Proposal)(nil),                  // 20: readset.format.Proposal
 	(*Command)(nil),                   // 21: readset.format.Command
-	(*TransactionID)(nil),             // 22: readset.format.TransactionID
-	(*Priority)(nil),                  // 23: readset.format.Priority
-	(*Prepare)(nil),                   // 24: readset.format.Prepare
-	(*Participant)(nil),               // 25: readset.format.Participant
-	(*RequestRecord)(nil),             // 26: readset.format.RequestRecord
-	(*Resolve)(nil),                   // 27: readset.format.Resolve
-	(*Outcomes)(nil),                  // 28: readset.format.Outcomes
-	(*StoredRequest)(nil),             // 29: readset.format.StoredRequest
-	(*Split)(nil),                     // 30: readset.format.Split
-	(*MergeAttempt)(nil),              // 31: readset.format.MergeAttempt
-	(*Freeze)(nil),                    // 32: readset.format.Freeze
-	(*Merge)(nil),                     // 33: readset.format.Merge
-	(*RetainedOutcomes)(nil),          // 34: readset.format.RetainedOutcomes
-	(*Collect)(nil),                   // 35: readset.format.Collect
-	(*BucketMeasurement)(nil),         // 36: readset.format.BucketMeasurement
-	(*Measurement)(nil),               // 37: readset.format.Measurement
-	(*SystemChange)(nil),              // 38: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 39: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 40: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 41: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 42: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 43: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 44: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 45: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 46: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 47: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 48: readset.format.LegacyOutcome
+	(*Ingest)(nil),                    // 22: readset.format.Ingest
+	(*TransactionID)(nil),             // 23: readset.format.TransactionID
+	(*Priority)(nil),                  // 24: readset.format.Priority
+	(*Prepare)(nil),                   // 25: readset.format.Prepare
+	(*Participant)(nil),               // 26: readset.format.Participant
+	(*RequestRecord)(nil),             // 27: readset.format.RequestRecord
+	(*Resolve)(nil),                   // 28: readset.format.Resolve
+	(*Outcomes)(nil),                  // 29: readset.format.Outcomes
+	(*StoredRequest)(nil),             // 30: readset.format.StoredRequest
+	(*Split)(nil),                     // 31: readset.format.Split
+	(*MergeAttempt)(nil),              // 32: readset.format.MergeAttempt
+	(*Freeze)(nil),                    // 33: readset.format.Freeze
+	(*Merge)(nil),                     // 34: readset.format.Merge
+	(*RetainedOutcomes)(nil),          // 35: readset.format.RetainedOutcomes
+	(*Collect)(nil),                   // 36: readset.format.Collect
+	(*BucketMeasurement)(nil),         // 37: readset.format.BucketMeasurement
+	(*Measurement)(nil),               // 38: readset.format.Measurement
+	(*SystemChange)(nil),              // 39: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 40: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 41: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 42: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 43: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 44: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 45: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 46: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 47: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 48: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 49: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -4389,67 +4463,68 @@ var file_format_proto_depIdxs = []int32{
 	17, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
 	14, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
 	13, // 12: readset.format.RegionState.buckets:type_name -> readset.format.Bucket
-	32, // 13: readset.format.RegionState.freeze:type_name -> readset.format.Freeze
+	33, // 13: readset.format.RegionState.freeze:type_name -> readset.format.Freeze
 	16, // 14: readset.format.SweepQueue.spans:type_name -> readset.format.Span
 	8,  // 15: readset.format.PartialSnapshot.region:type_name -> readset.format.Region
 	19, // 16: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
 	21, // 17: readset.format.Proposal.commands:type_name -> readset.format.Command
-	44, // 18: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
-	27, // 19: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	47, // 20: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
-	30, // 21: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	35, // 22: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	38, // 23: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
-	24, // 24: readset.format.Command.prepare:type_name -> readset.format.Prepare
-	27, // 25: readset.format.Command.resolve:type_name -> readset.format.Resolve
-	22, // 26: readset.format.Command.refuse:type_name -> readset.format.TransactionID
-	30, // 27: readset.format.Command.split:type_name -> readset.format.Split
-	35, // 28: readset.format.Command.collect:type_name -> readset.format.Collect
-	38, // 29: readset.format.Command.system:type_name -> readset.format.SystemChange
-	30, // 30: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
-	32, // 31: readset.format.Command.freeze:type_name -> readset.format.Freeze
-	31, // 32: readset.format.Command.thaw:type_name -> readset.format.MergeAttempt
-	33, // 33: readset.format.Command.merge:type_name -> readset.format.Merge
-	31, // 34: readset.format.Command.abort_merge:type_name -> readset.format.MergeAttempt
-	22, // 35: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	23, // 36: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	26, // 37: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	25, // 38: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	22, // 39: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	34, // 40: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
-	31, // 41: readset.format.Freeze.attempt:type_name -> readset.format.MergeAttempt
-	31, // 42: readset.format.Merge.attempt:type_name -> readset.format.MergeAttempt
-	18, // 43: readset.format.Collect.floors:type_name -> readset.format.Floors
-	37, // 44: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	17, // 45: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	19, // 46: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
-	16, // 47: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
-	36, // 48: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
-	16, // 49: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
-	40, // 50: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	40, // 51: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	39, // 52: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	41, // 53: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	40, // 54: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	41, // 55: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 56: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	40, // 57: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	41, // 58: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	45, // 59: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	22, // 60: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	23, // 61: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	46, // 62: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	46, // 63: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	26, // 64: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	25, // 65: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	22, // 66: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	22, // 67: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	25, // 68: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	45, // 18: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	28, // 19: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
+	48, // 20: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	31, // 21: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
+	36, // 22: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	39, // 23: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	25, // 24: readset.format.Command.prepare:type_name -> readset.format.Prepare
+	28, // 25: readset.format.Command.resolve:type_name -> readset.format.Resolve
+	23, // 26: readset.format.Command.refuse:type_name -> readset.format.TransactionID
+	31, // 27: readset.format.Command.split:type_name -> readset.format.Split
+	36, // 28: readset.format.Command.collect:type_name -> readset.format.Collect
+	39, // 29: readset.format.Command.system:type_name -> readset.format.SystemChange
+	31, // 30: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
+	33, // 31: readset.format.Command.freeze:type_name -> readset.format.Freeze
+	32, // 32: readset.format.Command.thaw:type_name -> readset.format.MergeAttempt
+	34, // 33: readset.format.Command.merge:type_name -> readset.format.Merge
+	32, // 34: readset.format.Command.abort_merge:type_name -> readset.format.MergeAttempt
+	22, // 35: readset.format.Command.ingest:type_name -> readset.format.Ingest
+	23, // 36: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	24, // 37: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	27, // 38: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	26, // 39: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	23, // 40: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	35, // 41: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
+	32, // 42: readset.format.Freeze.attempt:type_name -> readset.format.MergeAttempt
+	32, // 43: readset.format.Merge.attempt:type_name -> readset.format.MergeAttempt
+	18, // 44: readset.format.Collect.floors:type_name -> readset.format.Floors
+	38, // 45: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	17, // 46: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	19, // 47: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
+	16, // 48: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
+	37, // 49: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
+	16, // 50: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
+	41, // 51: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	41, // 52: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	40, // 53: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	42, // 54: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	41, // 55: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	42, // 56: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 57: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	41, // 58: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	42, // 59: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	46, // 60: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	23, // 61: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	24, // 62: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	47, // 63: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	47, // 64: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	27, // 65: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	26, // 66: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	23, // 67: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	23, // 68: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	26, // 69: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -4469,9 +4544,10 @@ func file_format_proto_init() {
 		(*Command_Thaw)(nil),
 		(*Command_Merge)(nil),
 		(*Command_AbortMerge)(nil),
+		(*Command_Ingest)(nil),
 	}
-	file_format_proto_msgTypes[35].OneofWrappers = []any{}
-	file_format_proto_msgTypes[38].OneofWrappers = []any{
+	file_format_proto_msgTypes[36].OneofWrappers = []any{}
+	file_format_proto_msgTypes[39].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -4484,14 +4560,14 @@ func file_format_proto_init() {
 		(*SystemChange_ActivateVersion)(nil),
 		(*SystemChange_GuardClock)(nil),
 	}
-	file_format_proto_msgTypes[40].OneofWrappers = []any{}
+	file_format_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

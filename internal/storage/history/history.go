@@ -53,6 +53,9 @@ func (h *History) Add(commit Commit) {
 	h.byteCount += commit.getByteCount()
 }
 
+// OmitCommit records that the region has writes at timestamp which the history lacks.
+func (h *History) OmitCommit(timestamp kv.Timestamp) { h.floor = max(h.floor, timestamp) }
+
 // GetByteCount estimates the memory that the history occupies.
 func (h *History) GetByteCount() int { return h.byteCount }
 

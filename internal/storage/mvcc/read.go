@@ -19,6 +19,10 @@ const (
 // after the pair that reaches maxBytes of keys and values, or after many keys without a live value, and
 // then has results for only a prefix of ranges. It always covers at least one key.
 func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange, maxBytes int) ([]kv.ReadResult, error) {
+	if len(ranges) > 0 && ranges[0].PartBytes != 0 {
+		result, err := divideSpan(reader, ranges[0].Span, ranges[0].PartBytes)
+		return []kv.ReadResult{result}, err
+	}
 	results := make([]kv.ReadResult, 0, len(ranges))
 	err := runWithCursor(restrictToChanges(reader, timestamp, ranges), func(c *cursor) {
 		s := scan{cursor: c, timestamp: timestamp, remainingBytes: maxBytes}

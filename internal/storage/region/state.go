@@ -187,6 +187,8 @@ func (s *State) ApplyCommand(command *format.Command) (created []*State, failure
 		created, failure = s.ApplySplit(body.Split)
 	case *format.Command_SplitWithPrepares:
 		created, failure = s.applySplit(body.SplitWithPrepares, true)
+	case *format.Command_Ingest:
+		failure = s.applyIngest(body.Ingest)
 	case *format.Command_Collect:
 		s.ApplyCollect(body.Collect)
 	case *format.Command_System:

@@ -71,7 +71,7 @@ func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)
 	w.history.Feeds = append(w.history.Feeds, feed)
 	r.Store.Follow(from, func(update *kv.FeedUpdate) {
 		feed.Updates = append(feed.Updates, history.FeedUpdate{Time: w.Now(), FeedUpdate: kv.FeedUpdate{
-			Resets: slices.Clone(update.Resets), Intents: slices.Clone(update.Intents), Commits: slices.Clone(update.Commits),
+			Resets: slices.Clone(update.Resets), Intents: slices.Clone(update.Intents), Commits: omitIngestedKeys(update.Commits),
 			Values: slices.Clone(update.Values), Frontier: update.Frontier,
 		}})
 		observer(update)

@@ -56,6 +56,8 @@ func listScenarios() []scenario {
 		{name: "expiry-under-changes", configure: useTime, run: (*world).runFaultsDuringChanges},
 		{name: "change-log-under-overlapping", configure: useTime, run: withChangeReader((*world).runOverlappingFaults)},
 		{name: "change-log-under-changes", configure: useTime, run: withChangeReader((*world).runFaultsDuringChanges)},
+		{name: "ingestion-under-overlapping", configure: useTime, run: withRestorer((*world).runOverlappingFaults)},
+		{name: "ingestion-under-changes", configure: useTime, run: withRestorer((*world).runFaultsDuringChanges)},
 	})
 }
 

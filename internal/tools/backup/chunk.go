@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -107,7 +108,9 @@ func decodeChunk(compressed []byte, chunk Chunk) (pairs []kv.Pair, _ error) {
 	if computeChecksum(compressed) != chunk.SHA256 {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, chunk.Name)
 	}
-	encoded, err := zstd.DecodeTo(nil, compressed)
+	const maxPairOverhead = 14 // of the tags and lengths
+	encoded, err := zstd.DecodeTo(make([]byte, 0, min(chunk.DataBytes+maxPairOverhead*int64(chunk.PairCount), maxChunkBytes)), compressed)
+	pairs = slices.Grow(pairs, min(chunk.PairCount, len(encoded)))
 	for err == nil && len(encoded) > 0 {
 		var fields []byte
 		fields, encoded = cutField(encoded, pairField)

@@ -23,63 +23,80 @@ import (
 // creation is one run of Create.
 type creation struct {
 	Options
-	client   *kvclient.Client
-	location Location
-	stamp    kv.Stamp
-	id       uint64 // in the names of the chunks
+	client      *kvclient.Client
+	location    Location
+	stamp       kv.Stamp
+	id          uint64 // in the names of the chunks
+	plan        *plan  // nil until the key space is divided
+	isResumable bool   // so a failure keeps its versions for a while
 }
 
 // Create writes a backup of a running cluster to a location that holds none. It contains every
-// commit that was acknowledged before the call, and takes no locks.
+// commit that was acknowledged before the call, or with Options.ShouldResume before the interrupted call, and takes no locks.
 func Create(ctx context.Context, client *kvclient.Client, location Location, options Options) (*Manifest, error) {
-	c := &creation{Options: options, client: client, location: location, id: rand.Uint64()}
+	c := &creation{Options: options, client: client, location: location, id: rand.Uint64(), isResumable: true}
 	if err := cmp.Or(checkVariablesKey(options.VariablesKey), c.checkLocationIsFree(ctx)); err != nil {
 		return nil, err
 	}
 	var err error
-	if c.stamp, err = client.GetFreshStamp(c.getTimeout()); err != nil {
+	if options.ShouldResume {
+		err = c.loadPlan(ctx)
+	} else {
+		c.stamp, err = client.GetFreshStamp(c.getTimeout())
+	}
+	if err != nil {
 		return nil, err
 	}
-	return c.copyDatabase(ctx)
+	manifest, err := c.copyDatabase(ctx)
+	if options.ShouldResume && errors.Is(err, kv.ErrSnapshotTooOld) {
+		err = fmt.Errorf("storage no longer keeps the versions of the interrupted backup; omit --resume to start again: %w", err)
+	}
+	return manifest, err
 }
 
 var errRestoring = errors.New("the cluster holds an unfinished restore")
 
 // copyDatabase writes the backup at c.stamp.
-func (c *creation) copyDatabase(ctx context.Context) (*Manifest, error) {
+func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	client, location := c.client, c.location
 	if c.stamp.CatalogVersion&kv.RestoringFlag != 0 {
 		return nil, errRestoring
 	}
-	release, err := client.ProtectSnapshot(c.stamp.Timestamp, c.getTimeout())
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-
-	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion}
-	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
-	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
 	status, err := client.GetStatus(c.getTimeout())
 	if err != nil {
 		return nil, err
 	}
-	manifest.RegionStarts, manifest.HasLifetimes = listRegionStarts(status), status.Info.GetIsClockGuarded()
-	boundaries := append(slices.Clone(manifest.RegionStarts), kv.MaxKey)
-	chunks := make([][]Chunk, len(manifest.RegionStarts))
-	requests := make([]kvclient.RequestRecords, len(chunks))
-	if err := c.runPhase(ctx, "copying regions", len(chunks), func(ctx context.Context, index int, addBytes func(int64)) (err error) {
-		// The first regions hold the records. They are read early, since a scan also visits those written after the stamp.
-		span := kv.Span{Start: boundaries[index], End: boundaries[index+1]}
-		if requests[index], err = client.ReadRequests(span, c.stamp.Timestamp, manifest.RequestFloorMillis, c.getTimeout()); err != nil {
-			return fmt.Errorf("read the request records: %w", err)
-		}
-		chunks[index], err = c.copySpan(ctx, index, span, addBytes)
-		return err
-	}); err != nil {
+	if c.plan != nil && c.plan.ClusterID != status.Info.ClusterId {
+		return nil, fmt.Errorf("the interrupted backup in %v is that of another cluster; choose a new location", location)
+	}
+	stopProtection, err := client.StartProtection(c.stamp.Timestamp, c.getTimeout())
+	if err != nil {
 		return nil, err
 	}
-	manifest.Chunks = slices.Concat(chunks...)
+	defer func() { stopProtection(c.isResumable && c.plan != nil && err != nil) }()
+
+	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion}
+	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
+	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
+	c.scaleConcurrency(status, backupRangesPerStore)
+	manifest.RegionStarts, manifest.HasLifetimes = listRegionStarts(status), status.Info.GetIsClockGuarded()
+	boundaries := append(slices.Clone(manifest.RegionStarts), kv.MaxKey)
+	requests := make([]kvclient.RequestRecords, len(manifest.RegionStarts))
+	// The records are read first, since a scan also visits those written after the stamp.
+	if err := c.runSilently(ctx, len(requests), func(_ context.Context, index int) (err error) {
+		requests[index], err = client.ReadRequests(kv.Span{Start: boundaries[index], End: boundaries[index+1]}, c.stamp.Timestamp, manifest.RequestFloorMillis, c.getTimeout())
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("read the request records: %w", err)
+	}
+	if c.plan == nil {
+		if err := c.createPlan(ctx, status.Info.ClusterId); err != nil {
+			return nil, err
+		}
+	}
+	if manifest.Chunks, err = c.copyParts(ctx); err != nil {
+		return nil, err
+	}
 	if manifest.HasLifetimes {
 		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.Expiry)
 	}
@@ -95,6 +112,8 @@ func (c *creation) copyDatabase(ctx context.Context) (*Manifest, error) {
 	}
 	if err = location.createFile(ctx, manifestName, contents); errors.Is(err, fs.ErrExist) { // another backup has finished meanwhile
 		return nil, c.newOccupiedError()
+	} else if err == nil {
+		c.removePlan(ctx)
 	}
 	return manifest, err
 }
@@ -116,7 +135,7 @@ func (c *creation) checkLocationIsFree(ctx context.Context) error {
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only
-// divide the work: the backup is complete even if the status is stale or misses regions.
+// divide the request records: the backup is complete even if the status is stale or misses regions.
 func listRegionStarts(status *wire.Status) [][]byte {
 	starts := [][]byte{kv.KeySpace.Start}
 	for _, report := range status.Regions {
@@ -127,12 +146,42 @@ func listRegionStarts(status *wire.Status) [][]byte {
 	return starts
 }
 
+// copyParts returns the chunks of all parts. It takes the parts in random order, so that those in progress have different leaders.
+func (c *creation) copyParts(ctx context.Context) ([]Chunk, error) {
+	parts := c.plan.Parts
+	chunks, isCopied := make([][]Chunk, len(parts)), make([]bool, len(parts))
+	if c.ShouldResume {
+		if err := c.runSilently(ctx, len(parts), func(ctx context.Context, index int) (err error) {
+			isCopied[index], err = c.readRecord(ctx, c.plan.getPartName(index), &chunks[index])
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	indexes, progress := slices.DeleteFunc(rand.Perm(len(parts)), func(index int) bool { return isCopied[index] }), c.startPhase("copying")
+	for _, index := range indexes {
+		progress.addWork(1 + parts[index].ByteCount)
+	}
+	err := c.runSilently(ctx, len(indexes), func(ctx context.Context, position int) (err error) {
+		index := indexes[position]
+		if chunks[index], err = c.copySpan(ctx, index, parts[index].Span, func(dataBytes int64) { progress.finishWork(0, dataBytes) }); err != nil {
+			return err
+		}
+		defer progress.finishWork(1+parts[index].ByteCount, 0)
+		if len(chunks[index]) == 0 { // it is as quick to read again
+			return nil
+		}
+		return c.writeRecord(ctx, c.plan.getPartName(index), chunks[index])
+	})
+	return slices.Concat(chunks...), err
+}
+
 func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, addBytes func(int64)) ([]Chunk, error) {
 	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-%06d", c.id, spanIndex), addBytes: addBytes}
 	for span.Start != nil {
 		var results []kv.ReadResult
 		if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
-			results, err = c.client.Read(c.stamp, []kv.ReadRange{{Span: span}}, timeout)
+			results, err = c.client.Read(c.stamp, []kv.ReadRange{{Span: span, IsBackground: true}}, timeout)
 			return err
 		}); err != nil {
 			return nil, fmt.Errorf("read at timestamp %d: %w", c.stamp.Timestamp, err)

@@ -79,30 +79,40 @@ func computeChecksum(contents []byte) string {
 }
 
 func encodeManifest(manifest *Manifest) ([]byte, error) {
-	text, err := json.Marshal(manifest)
+	if manifest.MinClusterVersion == 0 {
+		return encodeRecord(2, manifest)
+	}
+	return encodeRecord(formatVersion, manifest)
+}
+
+func encodeRecord(version int, record any) ([]byte, error) {
+	text, err := json.Marshal(record)
 	if err != nil {
 		return nil, err
 	}
-	file := manifestFile{FormatVersion: formatVersion, SHA256: computeChecksum(text), Backup: text}
-	if manifest.MinClusterVersion == 0 {
-		file.FormatVersion = 2
-	}
-	return json.Marshal(file)
+	return json.Marshal(manifestFile{FormatVersion: version, SHA256: computeChecksum(text), Backup: text})
 }
 
 func decodeManifest(contents []byte) (*Manifest, error) {
-	var file manifestFile
-	if err := json.Unmarshal(contents, &file); err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
-	}
-	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, and this binary supports 1 to %d", manifestName, file.FormatVersion, formatVersion)
-	}
 	manifest := &Manifest{}
-	if computeChecksum(file.Backup) != file.SHA256 || json.Unmarshal(file.Backup, manifest) != nil {
-		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, manifestName)
+	if err := decodeRecord(manifestName, contents, manifest); err != nil {
+		return nil, err
 	}
 	return manifest, nil
+}
+
+func decodeRecord(name string, contents []byte, record any) error {
+	var file manifestFile
+	if err := json.Unmarshal(contents, &file); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+	}
+	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
+		return fmt.Errorf("%s has format version %d, and this binary supports 1 to %d", name, file.FormatVersion, formatVersion)
+	}
+	if computeChecksum(file.Backup) != file.SHA256 || json.Unmarshal(file.Backup, record) != nil {
+		return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, name)
+	}
+	return nil
 }
 
 func readManifest(ctx context.Context, location Location) (*Manifest, error) {

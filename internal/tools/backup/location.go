@@ -29,7 +29,7 @@ type Location interface {
 	removeFile(ctx context.Context, name string) error
 }
 
-// prefixedLocation is the files of another Location whose names start with prefix. It lists and removes none by itself.
+// prefixedLocation is the files of another Location whose names start with prefix. It lists none by itself.
 type prefixedLocation struct {
 	Location
 	prefix string
@@ -43,6 +43,10 @@ func (p prefixedLocation) createFile(ctx context.Context, name string, contents 
 
 func (p prefixedLocation) readFile(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	return p.Location.readFile(ctx, p.prefix+name, maxBytes)
+}
+
+func (p prefixedLocation) removeFile(ctx context.Context, name string) error {
+	return p.Location.removeFile(ctx, p.prefix+name)
 }
 
 // ParseLocation accepts a directory, or s3://BUCKET/PREFIX.

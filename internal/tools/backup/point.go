@@ -16,8 +16,9 @@ import (
 type restorePoint struct {
 	// Manifest has the chunks of the full backup. Its other fields describe the state after the segments.
 	*Manifest
-	full          Location
-	fullTimestamp kv.Timestamp
+	full           Location
+	fullTimestamp  kv.Timestamp
+	verifiedChunks []verifiedChunk // those of Manifest.Chunks, once verifyFull has read them
 
 	archive  Location
 	segments []*segmentHeader

@@ -57,7 +57,7 @@ func (r *restoration) replayLog(ctx context.Context, point *restorePoint) error 
 			}
 		}
 		if r.OnProgress != nil {
-			r.OnProgress(Progress{Phase: "applying the log", DoneCount: doneCount, TotalCount: len(parts)})
+			r.OnProgress(Progress{Phase: "applying the log", DoneFraction: float64(doneCount) / float64(len(parts))})
 		}
 	}
 	return nil
@@ -87,7 +87,7 @@ func (p *replay) addPart(part logPart, pairs []kv.Pair) {
 
 func (p *replay) flush(ctx context.Context) error {
 	writes := slices.SortedFunc(maps.Values(p.pending), func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
-	batches := slices.Collect(splitBatches(writes, batchPairCount))
+	batches := slices.Collect(splitBatches(writes, batchBytes, batchPairCount))
 	p.pending, p.pendingBytes = map[string]kv.Pair{}, 0
 	return p.runSilently(ctx, len(batches), func(ctx context.Context, index int) error { return p.writePairs(ctx, batches[index]) })
 }

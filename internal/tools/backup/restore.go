@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -43,24 +44,21 @@ func (o Options) verifyFull(ctx context.Context, point *restorePoint) error {
 	if _, err := point.Variables.decrypt(o.VariablesKey); err != nil {
 		return err
 	}
-	err := o.visitChunks(ctx, "verifying chunks", point.full, slices.Concat(point.Chunks, point.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
+	chunks := slices.Concat(point.Chunks, point.RequestChunks)
+	verified := make([]verifiedChunk, len(chunks))
+	err := o.runPhase(ctx, "verifying chunks", len(chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
+		pairs, err := readChunk(ctx, point.full, chunks[index])
+		if err == nil && len(pairs) > 0 {
+			verified[index] = verifiedChunk{chunks[index], bytes.Clone(pairs[0].Key), bytes.Clone(pairs[len(pairs)-1].Key)}
+			addBytes(chunks[index].DataBytes)
+		}
+		return err
+	})
+	point.verifiedChunks = slices.DeleteFunc(verified[:len(point.Chunks)], func(chunk verifiedChunk) bool { return chunk.PairCount == 0 })
 	if point.archive != nil && errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%v: %w; move its %s away to restore from the full backup before it, if there is one", point.full, err, manifestName)
 	}
 	return err
-}
-
-func (o Options) visitChunks(
-	ctx context.Context, phase string, location Location, chunks []Chunk, visit func(context.Context, []kv.Pair) error,
-) error {
-	return o.runPhase(ctx, phase, len(chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
-		pairs, err := readChunk(ctx, location, chunks[index])
-		if err != nil {
-			return err
-		}
-		defer addBytes(chunks[index].DataBytes)
-		return visit(ctx, pairs)
-	})
 }
 
 // restoration is one run of Restore.
@@ -72,6 +70,7 @@ type restoration struct {
 	version uint64
 	// overwrites means that the restore writes some keys more than once, so that a delayed write would be wrong even before its end.
 	overwrites bool
+	isResumed  bool // an earlier run has begun to write
 }
 
 // runMask has the bits of restoration.version that count the runs of a restore that overwrites. Each run thus stops those before it.
@@ -96,6 +95,7 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if err := r.checkClusterIsEmpty(manifest, start); err != nil {
 		return nil, err
 	}
+	r.isResumed = start.CatalogVersion != 0
 	if r.overwrites || start.CatalogVersion&runMask != 0 {
 		r.version |= (start.CatalogVersion + 1<<runShift) & runMask
 	}
@@ -170,6 +170,11 @@ func (m *Manifest) getMaxRequestTime() time.Time {
 
 func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) error {
 	location, manifest := point.full, point.Manifest
+	status, err := r.client.GetStatus(r.getTimeout())
+	if err != nil {
+		return err
+	}
+	r.scaleConcurrency(status, restoreRangesPerStore)
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
@@ -188,10 +193,7 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 	if err := r.client.ExpireRequests(floors, r.getTimeout()); err != nil {
 		return err
 	}
-	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.PresplitRegions(manifest.RegionStarts, timeout) }); err != nil {
-		return err
-	}
-	if err := r.visitChunks(ctx, "writing chunks", location, manifest.Chunks, r.writePairs); err != nil {
+	if err := r.writeChunks(ctx, point); err != nil {
 		return err
 	}
 	variables, err := manifest.Variables.decrypt(r.VariablesKey)
@@ -230,12 +232,12 @@ func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
 }
 
-// splitBatches iterates over runs of pairs that each fit in a transaction.
-func splitBatches(pairs []kv.Pair, maxPairCount int) iter.Seq[[]kv.Pair] {
+// splitBatches iterates over runs of pairs that each end at the first of the limits.
+func splitBatches(pairs []kv.Pair, maxBytes, maxPairCount int) iter.Seq[[]kv.Pair] {
 	return func(yield func([]kv.Pair) bool) {
 		start, byteCount := 0, 0
 		for index, pair := range pairs {
-			if byteCount += len(pair.Key) + len(pair.Value); byteCount >= batchBytes || index+1-start == maxPairCount || index+1 == len(pairs) {
+			if byteCount += len(pair.Key) + len(pair.Value); byteCount >= maxBytes || index+1-start == maxPairCount || index+1 == len(pairs) {
 				if !yield(pairs[start : index+1]) {
 					return
 				}
@@ -246,7 +248,7 @@ func splitBatches(pairs []kv.Pair, maxPairCount int) iter.Seq[[]kv.Pair] {
 }
 
 func (r *restoration) writePairs(ctx context.Context, pairs []kv.Pair) error {
-	for writes := range splitBatches(pairs, batchPairCount) {
+	for writes := range splitBatches(pairs, batchBytes, batchPairCount) {
 		// The writes depend on no read, so repeating them after an unknown outcome is harmless.
 		transaction := &kv.Transaction{Writes: writes}
 		if r.overwrites { // a delayed attempt conflicts with its repetition
@@ -265,7 +267,7 @@ func (r *restoration) writeRequests(ctx context.Context, location Location, chun
 	if err != nil {
 		return err
 	}
-	for batch := range splitBatches(pairs, batchRequestCount) {
+	for batch := range splitBatches(pairs, batchBytes, batchRequestCount) {
 		transaction := &kv.Transaction{Requests: make([]kv.Request, len(batch))}
 		for index, pair := range batch {
 			if transaction.Requests[index], err = decodeRequest(pair); err != nil {
@@ -280,14 +282,20 @@ func (r *restoration) writeRequests(ctx context.Context, location Location, chun
 	return nil
 }
 
+// getOwnStamp returns a fresh stamp under which this run may write.
+func (r *restoration) getOwnStamp(timeout time.Duration) (kv.Stamp, error) {
+	stamp, err := r.client.GetFreshStamp(timeout)
+	if err == nil && stamp.CatalogVersion != r.version {
+		err = errors.New("another restore has started or finished meanwhile")
+	}
+	return stamp, err
+}
+
 // commit is safe to repeat: a restored record replaces any other of its request.
 func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) error {
-	stamp, err := r.client.GetFreshStamp(timeout)
+	stamp, err := r.getOwnStamp(timeout)
 	if err != nil {
 		return err
-	}
-	if stamp.CatalogVersion != r.version {
-		return errors.New("another restore has started or finished meanwhile")
 	}
 	transaction := *contents
 	transaction.Snapshot, transaction.Priority = stamp, kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}

@@ -57,11 +57,7 @@ func decodeVersion(pair kv.Pair) changelog.Version {
 }
 
 func encodeSegment(header *segmentHeader, tail []byte) ([]byte, error) {
-	text, err := json.Marshal(header)
-	if err != nil {
-		return nil, err
-	}
-	line, err := json.Marshal(manifestFile{FormatVersion: segmentFormatVersion, SHA256: computeChecksum(text), Backup: text})
+	line, err := encodeRecord(segmentFormatVersion, header)
 	return append(append(line, '\n'), tail...), err
 }
 

@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (
-	// DefaultConcurrency is the number of regions or chunks in progress at once.
-	DefaultConcurrency = 4
+	// Unless Options.Concurrency is set, so many key ranges are in progress for each storage node. A restore has the cluster to itself.
+	backupRangesPerStore  = 2
+	restoreRangesPerStore = 4
 	// DefaultTimeout outlasts the restart of a majority.
 	DefaultTimeout = 2 * time.Minute
 	// DefaultRemovalPause is the default of Options.RemovalPause.
@@ -24,7 +27,10 @@ const (
 
 // Options configures Create, Verify and Restore.
 type Options struct {
+	// Concurrency is the number of key ranges or files in progress at once. If it is 0, it follows the size of the cluster.
 	Concurrency int
+	// ShouldResume makes Create continue an interrupted backup, at the timestamp of that.
+	ShouldResume bool
 	// Timeout bounds each request to the cluster, with its retries.
 	Timeout time.Duration
 	// AllowsRepeatedRequests lets Restore accept a backup after which a retried mutation could run twice.
@@ -41,47 +47,76 @@ type Options struct {
 
 // Progress describes a running phase.
 type Progress struct {
-	Phase                 string
-	DoneCount, TotalCount int // of regions or chunks
-	DataBytes             int64
+	Phase        string
+	DoneFraction float64
+	DataBytes    int64
 }
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
 
-func (o Options) getConcurrency() int { return cmp.Or(o.Concurrency, DefaultConcurrency) }
-
-// runSilently is runPhase without reports of progress.
-func (o Options) runSilently(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
-	o.OnProgress = nil
-	return o.runPhase(ctx, "", count, func(ctx context.Context, index int, _ func(int64)) error { return task(ctx, index) })
+// getConcurrency without a cluster is that of reading files.
+func (o Options) getConcurrency() int {
+	return cmp.Or(o.Concurrency, min(max(runtime.GOMAXPROCS(0), 4), 16))
 }
 
-// runPhase calls task for each index below count, until one fails. A task reports its bytes to addBytes.
-func (o Options) runPhase(
-	ctx context.Context, phase string, count int, task func(ctx context.Context, index int, addBytes func(int64)) error,
-) error {
-	var mutex sync.Mutex
-	progress := Progress{Phase: phase, TotalCount: count}
-	report := func(doneCount int, dataBytes int64) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		progress.DoneCount, progress.DataBytes = progress.DoneCount+doneCount, progress.DataBytes+dataBytes
-		if o.OnProgress != nil {
-			o.OnProgress(progress)
+// scaleConcurrency stays within what this machine's processors can serve.
+func (o *Options) scaleConcurrency(status *wire.Status, rangesPerStore int) {
+	storeCount := 0
+	for _, store := range status.Info.GetStores() {
+		if store.State == wire.StoreRecord_ACTIVE {
+			storeCount++
 		}
 	}
+	o.Concurrency = cmp.Or(o.Concurrency, max(4, min(rangesPerStore*storeCount, 2*runtime.GOMAXPROCS(0))))
+}
+
+// phase reports its progress. Work is counted in any one unit.
+type phase struct {
+	mutex               sync.Mutex
+	report              func(Progress)
+	progress            Progress
+	doneWork, totalWork int64
+}
+
+func (o Options) startPhase(name string) *phase {
+	return &phase{report: o.OnProgress, progress: Progress{Phase: name}}
+}
+
+// addWork precedes every call of finishWork.
+func (p *phase) addWork(work int64) { p.totalWork += work }
+
+func (p *phase) finishWork(work, dataBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.doneWork, p.progress.DataBytes = p.doneWork+work, p.progress.DataBytes+dataBytes
+	if p.progress.DoneFraction = float64(p.doneWork) / float64(p.totalWork); p.report != nil {
+		p.report(p.progress)
+	}
+}
+
+// runSilently calls task for each index below count, until one fails.
+func (o Options) runSilently(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.SetLimit(o.getConcurrency())
 	for index := 0; index < count && taskContext.Err() == nil; index++ {
-		tasks.Go(func() error {
-			err := task(taskContext, index, func(dataBytes int64) { report(0, dataBytes) })
-			if err == nil {
-				report(1, 0)
-			}
-			return err
-		})
+		tasks.Go(func() error { return task(taskContext, index) })
 	}
 	return cmp.Or(tasks.Wait(), context.Cause(ctx))
+}
+
+// runPhase is runSilently for tasks of similar size, each of which reports its bytes to addBytes.
+func (o Options) runPhase(
+	ctx context.Context, name string, count int, task func(ctx context.Context, index int, addBytes func(int64)) error,
+) error {
+	progress := o.startPhase(name)
+	progress.addWork(int64(count))
+	return o.runSilently(ctx, count, func(ctx context.Context, index int) error {
+		err := task(ctx, index, func(dataBytes int64) { progress.finishWork(0, dataBytes) })
+		if err == nil {
+			progress.finishWork(1, 0)
+		}
+		return err
+	})
 }
 
 // retryRequest repeats an idempotent request while the cluster is busy or failing over. Each attempt

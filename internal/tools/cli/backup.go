@@ -24,6 +24,8 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup LOCATION", Short: "Copy the whole database, as of one timestamp, while it runs"}
 	var continuous continuousFlags
 	continuous.register(command)
+	shouldResume := command.Flags().Bool("resume", false, "continue the interrupted backup at LOCATION, as of its own timestamp")
+	command.MarkFlagsMutuallyExclusive("continuous", "resume")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
 		if continuous.isSet {
 			return continuous.run(session, location, options)
@@ -33,6 +35,7 @@ func newBackupCommand() *cobra.Command {
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
 		}
+		options.ShouldResume = *shouldResume
 		manifest, err := backup.Create(command.Context(), session.Client, location, options)
 		if err == nil {
 			session.printLine("Backed up %s to %v.", describeBackup(manifest), location)
@@ -86,10 +89,10 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 	var s3 backup.S3Options
 	command.Flags().StringVar(&s3.Endpoint, "s3-endpoint", "", "URL of the S3-compatible service")
 	command.Flags().StringVar(&s3.Region, "s3-region", "", "region of the bucket (default: asked of the service)")
-	concurrency := command.Flags().Int("concurrency", backup.DefaultConcurrency, "regions or chunks in progress at once")
+	concurrency := command.Flags().Int("concurrency", 0, "key ranges in progress at once (default: by the number of storage nodes)")
 	keyFile := command.Flags().String("variables-key-file", "", "file with the key that encrypts the values of variables (or set "+variablesKeyVariable+"); without it, they are left out")
 	return makeAdminCommand(command, backup.DefaultTimeout, func(session *adminSession, arguments []string) error {
-		if *concurrency < 1 || *concurrency > 256 {
+		if *concurrency < 0 || *concurrency > 256 || *concurrency == 0 && isArgument(command, "concurrency") {
 			return fmt.Errorf("--concurrency must be from 1 to 256, got %d", *concurrency)
 		}
 		printing := rate.Sometimes{Interval: 2 * time.Second}
@@ -103,11 +106,9 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 		if err != nil {
 			return fmt.Errorf("--variables-key-file: %w", err)
 		}
+		printer := newProgressPrinter(command.ErrOrStderr())
 		return run(session, location, backup.Options{VariablesKey: key, Concurrency: *concurrency, Timeout: session.timeout, OnProgress: func(progress backup.Progress) {
-			printing.Do(func() {
-				fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d, %s\n",
-					progress.Phase, progress.DoneCount, progress.TotalCount, humanize.IBytes(uint64(progress.DataBytes)))
-			})
+			printer.printProgress(progress.Phase, humanize.IBytes(uint64(progress.DataBytes)), progress.DoneFraction)
 		}})
 	})
 }

@@ -56,7 +56,7 @@ func newExportCommand() *cobra.Command {
 				return files.create(outputPath)
 			}
 			target.idleTimeout = transferIdleTimeout
-			exporter.Send, exporter.Report = adaptForTransfer(target.sendRequest), newProgressPrinter(command.ErrOrStderr())
+			exporter.Send, exporter.Report = adaptForTransfer(target.sendRequest), newRowReporter(command.ErrOrStderr())
 			defer files.discard()
 			summary, err := exporter.Export(command.Context(), tableNames)
 			if err == nil {

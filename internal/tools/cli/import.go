@@ -13,7 +13,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/tools/transfer"
@@ -76,7 +75,7 @@ func newImportCommand() *cobra.Command {
 				sources = append(sources, &source)
 			}
 			target.idleTimeout = transferIdleTimeout
-			importer.Send, importer.Report = adaptForTransfer(target.sendOnce), newProgressPrinter(command.ErrOrStderr())
+			importer.Send, importer.Report = adaptForTransfer(target.sendOnce), newRowReporter(command.ErrOrStderr())
 			summaries, err := importer.Import(command.Context(), sources)
 			if err != nil {
 				return describeFailure(err)
@@ -167,13 +166,10 @@ func printImportSummary(output io.Writer, source *transfer.Source, summary trans
 	}
 }
 
-// newProgressPrinter prints at most a line per second, and nothing in the first second.
-func newProgressPrinter(output io.Writer) func(transfer.Progress) {
-	limiter := rate.NewLimiter(1, 1)
-	limiter.Allow()
+// newRowReporter returns the Report function of an import or export.
+func newRowReporter(output io.Writer) func(transfer.Progress) {
+	printer := newProgressPrinter(output)
 	return func(progress transfer.Progress) {
-		if limiter.Allow() {
-			fmt.Fprintf(output, "%s %s: %d rows so far.\n", progress.Phase, progress.Name, progress.RowCount)
-		}
+		printer.printProgress(progress.Phase+" "+progress.Name, fmt.Sprint(progress.RowCount, " rows"), progress.DoneFraction)
 	}
 }

@@ -36,9 +36,10 @@ type SendRequest func(ctx context.Context, method, path string, body io.Reader) 
 
 // Progress is the number of rows of one file that a phase has handled.
 type Progress struct {
-	Phase    string
-	Name     string
-	RowCount int
+	Phase        string
+	Name         string
+	RowCount     int
+	DoneFraction float64 // 0 if it is unknown
 }
 
 // Importer loads files into tables.

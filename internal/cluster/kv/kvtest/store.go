@@ -131,6 +131,9 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 }
 
 func (s *Store) readRange(at kv.Timestamp, readRange kv.ReadRange) kv.ReadResult {
+	if readRange.PartBytes != 0 {
+		return s.divideSpan(readRange.Span, readRange.PartBytes)
+	}
 	limit := readRange.Limit
 	if limit == 0 || limit > maxReplyPairCount {
 		limit = maxReplyPairCount
@@ -149,6 +152,19 @@ func (s *Store) readRange(at kv.Timestamp, readRange kv.ReadRange) kv.ReadResult
 		}
 		return true
 	})
+	return result
+}
+
+func (s *Store) divideSpan(span kv.Span, partBytes int64) (result kv.ReadResult) {
+	start, byteCount := span.Start, int64(0)
+	s.visitSpan(span, false, func(key []byte, versions []version) bool {
+		if byteCount >= partBytes {
+			result.Pairs, start, byteCount = append(result.Pairs, kv.NewPartPair(start, byteCount)), key, 0
+		}
+		byteCount += int64(len(key) + len(versions[len(versions)-1].value))
+		return true
+	})
+	result.Pairs = append(result.Pairs, kv.NewPartPair(start, byteCount))
 	return result
 }
 
