@@ -162,6 +162,6 @@ func (c *Client) runTick() {
 func (c *Client) observeRoutes(now time.Duration) {
 	if c.takeRouteChange() {
 		c.applyRouteChange(now)
-		c.dispatcher.wakeOperations()
+		c.dispatcher.wakeForRouteChange()
 	}
 }

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
@@ -105,6 +106,16 @@ func (o *operation) wake() {
 func (d *dispatcher) wakeOperations() {
 	for _, waiting := range d.operations {
 		waiting.wake()
+	}
+}
+
+// wakeForRouteChange leaves out the started commits whose leaders are unaffected. They are most of the operations, and each would
+// get a task that waits for the mutex.
+func (d *dispatcher) wakeForRouteChange() {
+	for _, waiting := range d.operations {
+		if waiting.started == nil || slices.ContainsFunc(waiting.requests, (*request).isProbablyLost) {
+			waiting.wake()
+		}
 	}
 }
 
