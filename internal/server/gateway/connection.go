@@ -125,7 +125,7 @@ func (c *connection) open(stream net.Conn) error {
 		c.queueResponse(g.newDrainLine())
 	}
 	c.flushAndUnlock()
-	g.config.Pool.Add(c)
+	c.queueJob()
 	return nil
 }
 
@@ -188,6 +188,7 @@ func (c *connection) HandleLine(line []byte) error {
 	case request.Type == protocol.TypeAdvance:
 		c.advance(request.ID, request.Timestamp)
 	default:
+		c.hasCalled = true
 		return c.handleCall(request, failure)
 	}
 	return nil

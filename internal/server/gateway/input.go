@@ -31,6 +31,7 @@ type input struct {
 	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
 	// destroy the error line.
 	isDiscarding bool
+	hasCalled    bool // the client has sent a subscription, query or mutation
 }
 
 // recordEvent reports whether the caller must add the connection's job to the pool. The job is
@@ -40,7 +41,16 @@ func (c *connection) recordEvent() bool { return c.eventCount.Add(1) == 1 }
 // requestJob makes the connection's job run, although the socket may have no event.
 func (c *connection) requestJob() {
 	if c.recordEvent() {
+		c.queueJob()
+	}
+}
+
+// queueJob requires that the job is neither queued nor running elsewhere.
+func (c *connection) queueJob() {
+	if c.hasCalled {
 		c.gateway.config.Pool.Add(c)
+	} else {
+		c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Opening}, c)
 	}
 }
 
@@ -77,7 +87,7 @@ func (c *connection) RunJob(w *batch.Worker) {
 	if hasMore {
 		c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Continuation, Caller: c.memory.GetFlow()}, c)
 	} else if c.eventCount.Add(-eventCount) > 0 {
-		c.gateway.config.Pool.Add(c)
+		c.queueJob()
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/readset/readset/internal/base/poller"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/poller"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 )

@@ -147,7 +147,7 @@ func (s *Scheduler) GetDelays() Delays {
 	return Delays{
 		Feed:     s.measureAge(frontier.Get(kv.Span{Start: kv.MaxKey})), // no region or transaction has that key
 		Frontier: s.measureAge(frontier.GetMinimum()),
-		Resume:   s.pool.GetClassDelay(batch.Resume),
+		Resume:   s.pool.GetClassDelay(batch.Opening, batch.Resume),
 	}
 }
 
