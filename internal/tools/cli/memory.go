@@ -74,7 +74,7 @@ func (m *memoryFlags) resolveForServer() error {
 	if err := m.resolveTotal(); err != nil {
 		return err
 	}
-	m.cache = cmp.Or(m.cache, min(cache.DefaultMaxBytes, m.total/8))
+	m.cache = cmp.Or(m.cache, min(m.total/8, max(m.total/3*2-m.clients, cache.DefaultMaxBytes)))
 	m.clients = cmp.Or(m.clients, max((m.total-m.cache)/3, budget.MinLimitBytes))
 	m.runs = max((m.total-m.cache-m.clients)/4, m.total/32)
 	return nil

@@ -17,6 +17,14 @@ func TestDefaultPartsLeaveAQuarterOfTheMemoryBudget(t *testing.T) {
 	}
 }
 
+func TestDefaultCacheOfAServerFollowsTheBudget(t *testing.T) {
+	for clients, expected := range map[byteSize]byteSize{0: 3 << 30, 14 << 30: 2 << 30, 16 << 30: 1 << 30} {
+		flags := memoryFlags{total: 24 << 30, clients: clients}
+		require.NoError(t, flags.resolveForServer())
+		require.Equal(t, expected, flags.cache)
+	}
+}
+
 func TestProcessesOfALocalClusterShareTheMemoryBudget(t *testing.T) {
 	flags := memoryFlags{total: 10 << 30}
 	require.EqualValues(t, 2<<30, flags.divideTotal(5))

@@ -46,7 +46,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.Uint64Var(&config.PatchCheckInterval, "patch-check-interval", scheduler.DefaultPatchCheckInterval,
 		"compare one in this many patched results of each function with a full run; 1 compares all")
 	flags.DurationVar(&config.SlowRunThreshold, "slow-run-threshold", runlog.DefaultSlowThreshold, "log each run of a query or mutation that takes this long, and of an action that takes ten times as long")
-	f.memory.register(command, "memory for cached rows (default: 1 GiB, or an eighth of a smaller --memory)")
+	f.memory.register(command, "memory for cached rows (default: an eighth of --memory)")
 	flags.Var(&f.memory.clients, "client-memory", "memory for the requests, results and buffers of clients (default: a third of --memory without the cache)")
 }
 
