@@ -75,15 +75,30 @@ func (w *Worker) AcquirePermit() Permit {
 		window = p.getWindow(w.leaf.class)
 	}
 	window.advance(w.startTime)
-	window.opened[window.period%maxExpiryPeriodCount]++
-	window.openCount++
+	permit := p.openPermit(window)
 	// A permit costs the caller its part of the window's time, so that callers share storage as they share processors.
 	// The last permit costs its cause as much.
 	isLast := window.openCount >= window.getSize()
 	for q := w.leaf; q.isCaller || isLast && q.cause != nil && q.class.IsNewWork(); q = q.parent {
 		q.credit -= targetPeriodCount * windowPeriod / time.Duration(window.getSize())
 	}
-	return Permit{p, window, window.period}
+	return permit
+}
+
+func (p *Pool) openPermit(w *window) Permit {
+	w.opened[w.period%maxExpiryPeriodCount]++
+	w.openCount++
+	return Permit{p, w, w.period}
+}
+
+// Renew ends the permit as a success, and returns the permit of the work's next wait. Work of several round trips would otherwise
+// shrink its window as if storage were that many times slower.
+func (t Permit) Renew() Permit {
+	now := t.pool.host.Now()
+	t.pool.mutex.Lock()
+	defer t.pool.mutex.Unlock()
+	t.end(true, now)
+	return t.pool.openPermit(t.window)
 }
 
 // Release reports how the work ended. It does not block, and does nothing for the zero Permit.
@@ -92,14 +107,19 @@ func (t Permit) Release(isSuccess bool) {
 	if p == nil {
 		return
 	}
-	now, w := p.host.Now(), t.window
+	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	t.end(isSuccess, now)
+	p.startWorkerIfLate(now)
+}
+
+func (t Permit) end(isSuccess bool, now time.Duration) {
+	w := t.window
 	if w.advance(now); t.period >= w.firstPeriod {
 		w.endPermits(t.period, 1)
 	}
 	if isSuccess {
 		w.meanDuration += (min(time.Duration(w.period-t.period)*windowPeriod, MaxWaitTime) - w.meanDuration) / meanSampleCount
 	}
-	p.startWorkerIfLate(now)
 }

@@ -30,6 +30,7 @@ type Load struct {
 
 	at           kv.Stamp
 	ranges       []kv.ReadRange // that the last attempt missed
+	singleMisses []kv.ReadRange // of the attempts that missed one range
 	pendingCount int            // of ranges
 	startCount   int
 	position     int           // of the last miss in the run
@@ -54,8 +55,13 @@ func (s *Snapshot) requestLoad(ranges []kv.ReadRange) {
 	load := s.options.Load
 	load.at, load.ranges, load.position = s.options.At, ranges, s.getPosition()
 	load.repeatedTime += s.cache.host.Now() - s.startTime
-	s.err = ErrNeedsLoad
+	if s.err = ErrNeedsLoad; len(ranges) == 1 {
+		load.singleMisses = append(load.singleMisses, ranges[0])
+	}
 }
+
+// GetSingleMisses returns the range of each attempt that missed only one.
+func (l *Load) GetSingleMisses() []kv.ReadRange { return l.singleMisses }
 
 // newPointRanges copies keys.
 func newPointRanges(keys [][]byte) []kv.ReadRange {
@@ -107,7 +113,27 @@ func (c *Cache) NewLoader(pool *batch.Pool) *Loader {
 	return l
 }
 
-// Start follows a run that has failed with ErrNeedsLoad. It does not block.
+// Prepare gives load the uncached ranges that a run at the stamp is likely to read, and reports whether there are any. It leaves out
+// those for which storage might make the run wait, and retains ranges.
+func (l *Loader) Prepare(load *Load, at kv.Stamp, ranges []kv.ReadRange) bool {
+	c, frontier := l.cache, l.cache.GetFrontier()
+	load.at, load.ranges = at, slices.DeleteFunc(ranges, func(r kv.ReadRange) bool {
+		if !frontier.IsResolved(r.Span, at.Timestamp) || max(len(r.Span.Start), len(r.Span.End)) > maxBoundBytes {
+			return true
+		}
+		var isCached bool
+		if r.Span.IsPoint() {
+			isCached = c.findPair(r.Span.Start, c.hashKey(r.Span.Start), at.Timestamp, usedByQuery).Key != nil
+		} else {
+			_, e := c.findLeadingPart(r.Span, r.Reverse, at.Timestamp, usedByQuery)
+			isCached = e != nil
+		}
+		return isCached || r.Span.IsEmpty() || c.IsStalled(getLeadingKey(r.Span, r.Reverse))
+	})
+	return len(load.ranges) > 0
+}
+
+// Start follows Prepare, or a run that has failed with ErrNeedsLoad. It does not block.
 func (l *Loader) Start(load *Load) {
 	load.startCount++
 	l.mailbox.Post(loaderEvent{load: load})

@@ -52,6 +52,16 @@ func (r ReadSet) OverlapsAny(ranges []kv.Span) bool {
 	return false
 }
 
+// HasScanOf reports whether a span of the read set starts where a scan of readRange does.
+func (r ReadSet) HasScanOf(readRange kv.ReadRange) bool {
+	for span := range r.Spans() {
+		if readRange.Reverse && bytes.Equal(span.End, readRange.Span.End) || !readRange.Reverse && bytes.Equal(span.Start, readRange.Span.Start) {
+			return true
+		}
+	}
+	return false
+}
+
 // IsNarrowingOf reports whether each span of r is the span of wider at the same position, or a range
 // within it.
 func (r ReadSet) IsNarrowingOf(wider ReadSet) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
@@ -22,11 +23,13 @@ const (
 
 // stampQueue holds the subscriptions that need a fresh stamp. One oracle request serves them all.
 type stampQueue struct {
-	signal     host.Signal
+	signal host.Signal
+	// mutex guards the three lists. The jobs of connections take it, and so do not wait for registrations under Scheduler.mutex.
+	mutex      sync.Mutex
 	admissions []*Subscription
 	serving    []*Subscription // the admissions whose stamp is being requested
 	advances   []*Subscription // at most one entry per subscription
-	// earlyAdvance is the newest stamp that was required of a subscription before it had a query.
+	// earlyAdvance is the newest stamp that was required of a subscription before it had a query. Scheduler.mutex guards it.
 	earlyAdvance kv.Stamp
 }
 
@@ -35,30 +38,31 @@ func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	for _, u := range subscriptions {
 		u.request.Flow, u.startTime = cmp.Or(u.request.Flow, &s.defaultCaller), now
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	queue := &s.stampRequests
-	if !subscriptions[0].request.IsResumed {
+	isResumed := subscriptions[0].request.IsResumed
+	if !isResumed {
 		if delay := s.getFirstRunDelay(subscriptions); delay > maxAdmissionDelay {
 			return function.NewError(errorcode.Overloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
 		}
-		if len(queue.admissions) >= maxAdmissionCount {
-			return function.NewError(errorcode.Overloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
-		}
 	}
-	s.subscriptionCount += len(subscriptions)
+	queue := &s.stampRequests
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if !isResumed && len(queue.admissions) >= maxAdmissionCount {
+		return function.NewError(errorcode.Overloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
+	}
+	s.subscriptionCount.Add(int64(len(subscriptions)))
 	queue.admissions = append(queue.admissions, subscriptions...)
 	queue.signal.Notify()
 	return nil
 }
 
 // getFirstRunDelay returns the longest delay of the queues that the first runs of one caller's subscriptions would wait in,
-// and of the re-runs that they would add to. It requires s.mutex.
+// and of the re-runs that they would add to.
 func (s *Scheduler) getFirstRunDelay(subscriptions []*Subscription) time.Duration {
 	route := batch.Route{Class: batch.FirstRun, Caller: subscriptions[0].request.Flow} // where large arguments are validated
 	delay := max(s.pool.GetDelay(), s.pool.GetRouteDelay(route))
 	for _, u := range subscriptions {
-		if known := s.profiles[u.request.Function]; known != nil {
+		if known := s.findProfile(u.request.Function); known != nil {
 			route.Cause = &known.flow
 			delay = max(delay, s.pool.GetRouteDelay(route))
 		}
@@ -67,8 +71,8 @@ func (s *Scheduler) getFirstRunDelay(subscriptions []*Subscription) time.Duratio
 }
 
 func (s *Scheduler) enqueueAdvance(u *Subscription) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.stampRequests.mutex.Lock()
+	defer s.stampRequests.mutex.Unlock()
 	if !u.isAdvancing {
 		u.isAdvancing = true
 		s.stampRequests.advances = append(s.stampRequests.advances, u)
@@ -79,22 +83,22 @@ func (s *Scheduler) enqueueAdvance(u *Subscription) {
 func (s *Scheduler) serveStampRequests() {
 	queue := &s.stampRequests
 	for queue.signal.Wait(host.Forever) && !s.isClosed.Load() {
-		s.mutex.Lock()
+		queue.mutex.Lock()
 		admissions, advances := queue.admissions, queue.advances
 		queue.admissions, queue.serving, queue.advances = nil, admissions, nil
 		for _, u := range advances {
 			u.isAdvancing = false
 		}
-		s.mutex.Unlock()
+		queue.mutex.Unlock()
 		if len(admissions)+len(advances) == 0 {
 			continue
 		}
 		if err := s.serveBatch(admissions, advances); err != nil {
 			s.retryBatch(admissions, advances, err)
 		}
-		s.mutex.Lock()
+		queue.mutex.Lock()
 		queue.serving = nil
-		s.mutex.Unlock()
+		queue.mutex.Unlock()
 	}
 }
 
@@ -136,9 +140,9 @@ func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) 
 			s.enqueueAdvance(u)
 		}
 	}
-	s.mutex.Lock()
+	s.stampRequests.mutex.Lock()
 	s.stampRequests.admissions = append(admissions, s.stampRequests.admissions...)
-	s.mutex.Unlock()
+	s.stampRequests.mutex.Unlock()
 	host.Sleep(s.host, admissionRetryDelay)
 	s.stampRequests.signal.Notify()
 }

@@ -1,7 +1,10 @@
 package scheduler
 
 import (
+	"encoding/json"
+	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
@@ -78,5 +82,49 @@ func TestSlowFirstRunIsNotRepeated(t *testing.T) {
 		sleepFor(time.Second)
 		subscriber.requireEvents("1")
 		require.Zero(t, testutil.ToFloat64(f.metrics.repeatedRuns))
+	})
+}
+
+func TestFirstRunLoadsTheReadsThatFollowFromItsInputsTogether(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		rowPrefix := "row/"
+		f.program["view"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			var arguments struct{ Truck string }
+			_ = json.Unmarshal(call.Arguments, &arguments)
+			call.ClaimObserver.ObserveClaim("sub")
+			row, _ := call.Snapshot.Get([]byte(rowPrefix + arguments.Truck))
+			_, _ = call.Snapshot.Get([]byte("user/" + strings.Trim(call.Identity["sub"], `"`)))
+			prefix := []byte("stops/" + arguments.Truck + "/")
+			err := call.Snapshot.Scan(kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}, true, 1, func(_, _ []byte) bool { return false })
+			return function.Outcome{Value: row, ClaimsRead: []string{"sub"}}, err
+		}}
+		f.store.readDelay.Store(int64(coldReadDelay))
+		truckCount := 0
+		measureRun := func() (roundTripCount, readCount int) {
+			truckCount++
+			truck, earlierCount := fmt.Sprintf("truck%d", truckCount), f.store.GetReadCount()
+			f.commit(rowPrefix+truck, truck, "stops/"+truck+"/1", "1")
+			subscriber := f.subscribe(Request{
+				Function: "view", Arguments: fmt.Appendf(nil, `{"count":1,"other":"text","truck":%q}`, truck), Identity: function.Identity{"sub": fmt.Sprintf(`"user%d"`, truckCount)},
+			})
+			for ; subscriber.getLabel() == 0; roundTripCount++ {
+				sleepFor(coldReadDelay)
+			}
+			subscriber.requireEvents(truck)
+			return roundTripCount, f.store.GetReadCount() - earlierCount
+		}
+		requireCosts := func(expectedRoundTripCount, expectedReadCount int) {
+			t.Helper()
+			roundTripCount, readCount := measureRun()
+			require.Equal(t, []int{expectedRoundTripCount, expectedReadCount}, []int{roundTripCount, readCount})
+		}
+		requireCosts(3, 3)
+		requireCosts(1, 3)
+		rowPrefix = "moved/"
+		requireCosts(2, 4)
+		for range templateUpdateInterval {
+			measureRun()
+		}
+		requireCosts(1, 3)
 	})
 }

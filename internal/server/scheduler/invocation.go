@@ -20,17 +20,29 @@ type profile struct {
 	runCount       atomic.Uint64
 	runNanoseconds atomic.Int64
 	meter          *runlog.Meter
+	templates      atomic.Pointer[[]readTemplate]
+	loadedRunCount atomic.Uint64 // of the first runs that have loaded keys
 	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.
 	claimSets [][]string
 }
 
+// findProfile returns nil if the function has had no query.
+func (s *Scheduler) findProfile(name string) *profile {
+	value, _ := s.profiles.Load(name)
+	found, _ := value.(*profile)
+	return found
+}
+
+// getProfile requires s.mutex.
 func (s *Scheduler) getProfile(name string) *profile {
-	if s.profiles[name] == nil {
-		s.profiles[name] = &profile{name: name, meter: s.runMonitor.GetMeter(name, function.Query), claimSets: [][]string{nil}}
+	found := s.findProfile(name)
+	if found == nil {
+		found = &profile{name: name, meter: s.runMonitor.GetMeter(name, function.Query), claimSets: [][]string{nil}}
+		s.profiles.Store(name, found)
 	}
-	return s.profiles[name]
+	return found
 }
 
 func (p *profile) recordClaimSet(names []string) {

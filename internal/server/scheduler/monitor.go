@@ -119,9 +119,9 @@ func (s *Scheduler) monitorStaleness() {
 		s.samples.Store(new(slices.Clone(samples.GetElements())))
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
-		s.mutex.Lock()
+		s.stampRequests.mutex.Lock()
 		admissions := slices.Concat(s.stampRequests.serving, s.stampRequests.admissions)
-		s.mutex.Unlock()
+		s.stampRequests.mutex.Unlock()
 		notifyLateStarts(admissions, startTime, "the subscription is waiting for a timestamp or the catalog")
 		// Checking every read set during a stall takes at most half of a core.
 		host.Sleep(s.host, max(staleCheckPeriod, s.host.Now()-startTime))

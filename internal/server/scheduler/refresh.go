@@ -93,7 +93,6 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	q := r.query
 	r.functionVersion = callee.Version()
 	startTime := s.host.Now()
-	w.running = *r
 	isStalled := s.isStalled
 	if r.wasAborted {
 		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
@@ -103,16 +102,24 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	if suspended != nil {
 		options.Load, w.permit = &suspended.load, suspended.permit
 	} else if r.previous.result == nil {
+		if s.loadPredictedReads(r, w, callee, arguments) {
+			return
+		}
 		options.Load, w.needsPermit = &w.load, true
 	}
+	w.running = *r
 	outcome, err := w.runFunction(callee, arguments, r.identity, options)
 	permit := w.permit
 	r.claimNames, w.running, w.permit, w.needsPermit = w.running.claimNames, refresh{}, batch.Permit{}, false
 	if errors.Is(err, cache.ErrNeedsLoad) {
+		s.metrics.repeatedRuns.Inc()
 		s.suspendRun(suspended, r, w, callee, arguments)
 		return
 	}
 	permit.Release(err == nil)
+	if suspended != nil && err == nil && outcome.Thrown == nil {
+		suspended.finish(w.snapshot.GetReadSet())
+	}
 	runTime := s.host.Now() - startTime
 	q.profile.meter.Record(&w.call, &outcome, err, runTime)
 	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {

@@ -73,6 +73,10 @@ type Scheduler struct {
 	timers                             validityTimers
 	isStalled                          func(kv.Span) bool // cache.IsStalled, bound once
 
+	stampRequests     stampQueue
+	profiles          sync.Map // of *profile, by function name
+	subscriptionCount atomic.Int64
+
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
 	overdue   atomic.Uint64                   // of monitorStaleness: a commit at or below it may be older than staleDelay
@@ -100,10 +104,7 @@ type Scheduler struct {
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
 	barrierRuns               map[barrierRunKey]*barrierRun
-	profiles                  map[string]*profile // by function name
-	subscriptionCount         int
 	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
-	stampRequests             stampQueue
 	recentWrites              writeSamples
 
 	parkMutex sync.Mutex
@@ -125,7 +126,6 @@ func New(config Config) *Scheduler {
 		index:        interval.New(),
 		queriesByKey: map[string]*query{},
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
-		profiles:     map[string]*profile{},
 	}
 	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
 	s.subqueries.limitBytes = int64(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))

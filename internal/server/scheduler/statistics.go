@@ -158,7 +158,7 @@ func (s *Scheduler) GetSummary() Summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.index.GetStatistics()
-	summary.SubscriptionCount, summary.QueryCount = s.subscriptionCount, len(s.queries)-len(s.freeIDs)
+	summary.SubscriptionCount, summary.QueryCount = int(s.subscriptionCount.Load()), len(s.queries)-len(s.freeIDs)
 	summary.SubscriptionIntervalCount, summary.QueryIntervalCount = s.subscriptionIntervalCount, index.IntervalCount
 	summary.DistinctIntervalCount, summary.IndexBytes = index.DistinctIntervalCount, index.MemoryBytes
 	return summary
@@ -178,7 +178,8 @@ func (s *Scheduler) GetStatistics() Statistics {
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, p := range s.profiles {
+	for _, value := range s.profiles.Range {
+		p := value.(*profile)
 		runSeconds := time.Duration(p.runNanoseconds.Load()).Seconds()
 		statistics.Functions = append(statistics.Functions, FunctionStatistics{
 			Function: p.name, RunCount: p.runCount.Load(), RunSeconds: runSeconds, PatchCount: p.patchCount.Load(), Obstacle: p.obstacle.Load(),

@@ -103,7 +103,7 @@ type Subscription struct {
 	query         *query
 	requiredLabel kv.Timestamp
 	isWaiting     bool // for requiredLabel, in query.waiting
-	isAdvancing   bool // a stamp request of Advance is queued; guarded by Scheduler.mutex
+	isAdvancing   bool // a stamp request of Advance is queued; guarded by stampQueue.mutex
 
 	// mutex serializes the calls to the sink and guards the fields below.
 	mutex     sync.Mutex
@@ -129,9 +129,9 @@ func (u *Subscription) Close() {
 		return
 	}
 	s := u.scheduler
+	s.subscriptionCount.Add(-1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.subscriptionCount--
 	if u.query != nil {
 		s.removeMember(u)
 	}
