@@ -74,7 +74,7 @@ var scriptedScenarios = []scenario{
 	{"expired-requests", useSmallLimits, runExpiredRequests},
 	{"subscription-churn", useHeavyWrites, func(w *world) { w.sleep(3 * time.Second) }},
 	{"faults-under-load", useBusyNodes, runFaultsUnderLoad},
-	{"hot-row", useHotRows, (*world).runMinorityFaults},
+	{"hot-row", useHotRows, runHotRowFaults},
 	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
 	{"overload", useFewWorkers, runOverload},
@@ -139,6 +139,26 @@ func useHotRows(w *world) {
 		}
 		return nil
 	}
+}
+
+// runHotRowFaults adds bursts to the mutators, whose requests form a group only if three meet on one server by chance.
+func runHotRowFaults(w *world) {
+	defer w.startLoop(func() {
+		s, call := w.chooseServer(), w.drawCall([]application.Operation{application.Increment})
+		for range 4 {
+			call.Row = w.Random.IntN(application.RowCount)
+			r := w.newRequest(call)
+			w.mutatorCount++
+			w.process.Go(func() {
+				if w.startAttempt(r, s, time.Second).Wait(time.Second); !r.isAcknowledged() {
+					w.completeRequest(r)
+				}
+				w.mutatorCount--
+			})
+		}
+		w.sleepBetween(0, time.Second)
+	})()
+	w.runMinorityFaults()
 }
 
 // useNoCollection keeps an idle region's log from growing.
