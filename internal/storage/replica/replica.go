@@ -97,6 +97,7 @@ type Replica struct {
 
 	election  election
 	following following
+	ownSync   ownSync
 	operation *operation
 }
 
