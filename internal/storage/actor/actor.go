@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type actor struct {
 	// Only the mailbox's handler uses the fields below.
 	now, deadline time.Duration
 	disk          *disk.Disk
+	flushTime     time.Duration    // of its deferred writes, or 0
 	replica       *replica.Replica // or nil
 	// destroyedID is that of the last destroyed replica. Neither it nor a lower one is created again, since the new replica
 	// would have forgotten its votes.
@@ -114,7 +116,7 @@ func (a *actor) processBatch(events []event) (err error) {
 	}
 	for a.replica != nil && (a.leader.advance() || a.replica.Process()) { //nolint:revive // the condition does the work
 	}
-	a.disk.Flush()
+	a.flushIfDue()
 	a.publishGeneration()
 	if a.isStatusChanged {
 		a.publishStatus()
@@ -128,6 +130,22 @@ func (a *actor) processBatch(events []event) (err error) {
 		a.table.schedule(a, a.deadline)
 	}
 	return nil
+}
+
+// maxWriteDelay is how long the rows of a commit may stay in disk.DeferredWrites while nothing reads the region.
+const maxWriteDelay = 250 * time.Millisecond
+
+// flushIfDue ends a batch of events.
+func (a *actor) flushIfDue() {
+	if a.flushTime != 0 && a.now >= a.flushTime {
+		a.disk.Flush()
+	}
+	if hasPendingWrites := a.disk.FlushUnlessDeferred(); hasPendingWrites {
+		a.flushTime = cmp.Or(a.flushTime, a.now+maxWriteDelay)
+		a.WakeBy(a.flushTime)
+	} else {
+		a.flushTime = 0
+	}
 }
 
 func (a *actor) tick() {

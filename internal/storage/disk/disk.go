@@ -23,34 +23,61 @@ type Record interface {
 
 // Disk is used by one task. Writes between two reads or commits are atomic.
 type Disk struct {
-	engine.Batch
+	batch  engine.Batch
 	engine engine.Engine
+	// Deferred takes the writes that FlushUnlessDeferred may leave in memory.
+	Deferred DeferredWrites
 }
 
 // New returns a Disk on store.
 func New(store engine.Engine) *Disk {
-	return &Disk{Batch: store.NewBatch(), engine: store}
+	return &Disk{batch: store.NewBatch(), engine: store}
 }
+
+// getBatch returns the batch, with all earlier writes in it.
+func (d *Disk) getBatch() engine.Batch {
+	d.Deferred.moveTo(d.batch)
+	return d.batch
+}
+
+// Set writes a pair.
+func (d *Disk) Set(key, value []byte) { d.getBatch().Set(key, value) }
+
+// Delete deletes key.
+func (d *Disk) Delete(key []byte) { d.getBatch().Delete(key) }
+
+// DeleteRange deletes the keys in [lower, upper).
+func (d *Disk) DeleteRange(lower, upper []byte) { d.getBatch().DeleteRange(lower, upper) }
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Put writes a record and returns its size.
-func (d *Disk) Put(key []byte, record Record) int {
+func (d *Disk) Put(key []byte, record Record) int { return putRecord(d, key, record) }
+
+func putRecord(writer engine.Setter, key []byte, record Record) int {
 	size, buffer := record.SizeVT(), bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	_, err := record.MarshalToSizedBufferVT(*buffer)
 	Check(err)
-	d.Set(key, *buffer)
+	writer.Set(key, *buffer)
 	return size
 }
 
 // Flush commits the pending writes, without syncing them, and returns the engine that shows them.
 func (d *Disk) Flush() engine.Engine {
-	if !d.IsEmpty() {
-		Check(d.Commit())
+	if batch := d.getBatch(); !batch.IsEmpty() {
+		Check(batch.Commit())
 	}
 	return d.engine
+}
+
+// FlushUnlessDeferred is Flush, unless all pending writes are deferred, and are too few to fill a batch.
+func (d *Disk) FlushUnlessDeferred() (hasPendingWrites bool) {
+	if !d.batch.IsEmpty() || d.Deferred.isFull() {
+		d.Flush()
+	}
+	return d.Deferred.buffer != nil
 }
 
 // Load reads the record at key and reports whether there is one. Records are never empty.

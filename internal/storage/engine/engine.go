@@ -95,9 +95,14 @@ type Iterator interface {
 	Close() error
 }
 
+// Setter writes pairs, which it copies.
+type Setter interface {
+	Set(key, value []byte)
+}
+
 // Batch buffers writes, and copies their arguments. One task uses it at a time.
 type Batch interface {
-	Set(key, value []byte)
+	Setter
 	Delete(key []byte)
 	DeleteRange(lower, upper []byte)
 	IsEmpty() bool

@@ -98,7 +98,7 @@ func appendEngineSpan(output, span kv.Span) kv.Span {
 var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Put adds the version of pair.Key at timestamp to batch. An empty pair.Value is a tombstone.
-func Put(batch engine.Batch, pair kv.Pair, timestamp kv.Timestamp) {
+func Put(batch engine.Setter, pair kv.Pair, timestamp kv.Timestamp) {
 	buffer := keyBufferPool.Get().(*[]byte)
 	*buffer = appendSuffix(AppendBound((*buffer)[:0], pair.Key), timestamp)
 	batch.Set(*buffer, pair.Value)

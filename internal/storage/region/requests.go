@@ -39,7 +39,7 @@ func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestam
 	key := keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash)
 	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
 	s.outdateLookups(record.Hash)
-	s.countWrite(record.RoutingKey, len(key)+s.disk.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
+	s.countWrite(record.RoutingKey, len(key)+s.disk.Deferred.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
 	bucket := s.Buckets[s.findBucketIndex(record.RoutingKey)]
 	bucket.MaxRequestMillis = max(bucket.MaxRequestMillis, record.TimeMillis)
 	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
