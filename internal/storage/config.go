@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
@@ -48,6 +49,10 @@ type Config struct {
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer // may be nil
 	Tuning        Tuning
+	// ReceiveAsGuest is that method of the transport.TCP below Mesh, or nil.
+	ReceiveAsGuest func(*batch.Pool) error
+	// LogSignal wakes the task of the write-ahead log. Nil selects Host.NewSignal.
+	LogSignal host.Signal
 	// Connections is nil if all processes run the same binary, as in the simulation.
 	Connections Connections
 	// MaxClusterVersion keeps the cluster version from rising above it; 0 selects clusterversion.Latest.

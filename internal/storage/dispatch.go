@@ -12,7 +12,7 @@ func (n *Node) receiveMessages(from string, messages []*wire.Message) {
 		needsFlush = n.receiveMessage(from, message) || needsFlush
 	}
 	if needsFlush {
-		n.flusher.Flush()
+		n.Pool.FlushSoon()
 	}
 }
 

@@ -72,6 +72,11 @@ func Start(config Config) (_ *Node, err error) {
 	}
 	n.connectComponents()
 	n.regions.Load(records)
+	if config.ReceiveAsGuest != nil {
+		if err := config.ReceiveAsGuest(n.Pool); err != nil {
+			return nil, err
+		}
+	}
 	config.Logger.Info("storage node started", "store", formatID(n.identity.GetStoreID()), "address", config.Address)
 	config.Mesh.Listen(n.receiveMessages)
 	n.regions.TickAll()
@@ -127,7 +132,7 @@ func (n *Node) connectComponents() {
 		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
 	n.Pool.OwnProcessors()
-	n.WAL = wal.NewWriter(wal.Config{Host: h, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
+	n.WAL = wal.NewWriter(wal.Config{Host: h, Wake: config.LogSignal, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
 		if n.flusher.Flush(); duration > 0 {
 			metrics.syncSeconds.Observe(duration.Seconds())
 		}

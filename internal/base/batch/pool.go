@@ -67,6 +67,9 @@ type Pool struct {
 	idle        []*Worker       // the last is woken first, since its stack is still cached
 	counts      [stateCount]int // of busy workers
 
+	guest            guest
+	spareGuestWorker *Worker
+
 	isStarting, isCheckPending, isClosed bool
 	closed                               host.Signal
 }
@@ -140,7 +143,7 @@ func (p *Pool) startWorkerIfLate(now time.Duration) {
 	}
 	if runningCount := p.counts[running]; !p.isStarting && runningCount < p.getProcessorCount() && len(p.busy) < maxWorkerCount {
 		leaf := p.chooseJob(now)
-		if leaf != nil && (runningCount == 0 || leaf.getJobDelay(now) >= maxQueueDelay) {
+		if leaf != nil && (runningCount == 0 || leaf.getJobDelay(now) >= maxQueueDelay && !p.hasEarlyGuest(now)) {
 			p.startWorker()
 			return
 		}
@@ -180,6 +183,7 @@ func (p *Pool) checkWorkers() {
 		w.hasOutput = false
 	}
 	p.isCheckPending = false
+	p.checkGuest(now)
 	p.startWorkerIfLate(now)
 	p.mutex.Unlock()
 	if needsFlush {
@@ -189,13 +193,17 @@ func (p *Pool) checkWorkers() {
 
 // stopWorker requires that w is running and has no job. It reports whether w is to wait for another.
 func (p *Pool) stopWorker(w *Worker) (isIdle bool) {
-	index := slices.Index(p.busy, w)
-	p.busy = slices.Delete(p.busy, index, index+1)
-	p.counts[running]--
-	if p.isClosed {
-		p.closed.Notify()
-	} else if isIdle = len(p.idle) < maxIdleCount; isIdle {
+	p.removeWorker(w)
+	if isIdle = !p.isClosed && len(p.idle) < maxIdleCount; isIdle {
 		p.idle = append(p.idle, w)
 	}
 	return isIdle
+}
+
+func (p *Pool) removeWorker(w *Worker) {
+	index := slices.Index(p.busy, w)
+	p.busy = slices.Delete(p.busy, index, index+1)
+	if p.counts[running]--; p.isClosed {
+		p.closed.Notify()
+	}
 }

@@ -67,7 +67,7 @@ func (w *Worker) runJobs() {
 	}
 	for flushTime := now + maxQueueDelay; ; {
 		var leaf *queue
-		if p.counts[running] <= p.getProcessorCount() {
+		if p.mayStartJob(w, now) {
 			leaf = p.chooseJob(now)
 		}
 		switch {
@@ -225,6 +225,9 @@ func (w *Worker) BeginBlocking() {
 	defer p.mutex.Unlock()
 	w.stopRunning(now)
 	w.setState(blocked)
+	if w == p.guest.worker {
+		p.replaceGuest()
+	}
 	p.handOverProcessor(now)
 	p.startWorkerIfLate(now)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/readset/readset/internal/base/host"
 )
 
 // waitTimeout bounds a Wait, which makes Interrupt unnecessary.
@@ -45,6 +47,9 @@ func (p *Poller) Poll(events []Event) ([]Event, error) { return p.collectEvents(
 // Wait is Poll, but first blocks until there may be an event, or Interrupt has been called.
 func (p *Poller) Wait(events []Event) ([]Event, error) { return p.collectEvents(events, waitTimeout) }
 
+// WaitOnThread is Wait.
+func (p *Poller) WaitOnThread(events []Event) ([]Event, error) { return p.Wait(events) }
+
 func (p *Poller) collectEvents(events []Event, timeout time.Duration) ([]Event, error) {
 	for ; ; timeout = 0 {
 		count, err := unix.Kevent(p.sockets, nil, p.events[:], new(unix.NsecToTimespec(int64(timeout))))
@@ -68,6 +73,9 @@ func (*Poller) Interrupt() {}
 
 // Close must not run concurrently with another method but Interrupt.
 func (p *Poller) Close() error { return unix.Close(p.sockets) }
+
+// NewThreadSignal returns signal. These systems have no common call for a wait on a thread.
+func NewThreadSignal(signal host.Signal) host.Signal { return signal }
 
 // Send writes to a non-blocking socket.
 func Send(descriptor int, data []byte) (int, error) {

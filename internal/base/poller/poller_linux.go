@@ -18,6 +18,7 @@ type Poller struct {
 	gate    *os.File
 	rawGate syscall.RawConn
 	events  [maxEventCount]unix.EpollEvent
+	habit   waitHabit // of WaitOnThread
 }
 
 // New returns an empty Poller.
@@ -48,9 +49,11 @@ func (p *Poller) Add(descriptor int) error {
 }
 
 // Poll appends the pending events to events. It does not block.
-func (p *Poller) Poll(events []Event) ([]Event, error) {
-	for {
-		count, err := collectEvents(p.sockets, p.events[:])
+func (p *Poller) Poll(events []Event) ([]Event, error) { return p.appendEvents(events, 0) }
+
+func (p *Poller) appendEvents(events []Event, timeout time.Duration) ([]Event, error) {
+	for ; ; timeout = 0 {
+		count, err := collectEvents(p.sockets, p.events[:], timeout)
 		if err != nil {
 			return events, fmt.Errorf("poll sockets: %w", err)
 		}
@@ -63,9 +66,9 @@ func (p *Poller) Poll(events []Event) ([]Event, error) {
 	}
 }
 
-func collectEvents(instance int, events []unix.EpollEvent) (int, error) {
+func collectEvents(instance int, events []unix.EpollEvent, timeout time.Duration) (int, error) {
 	for {
-		if count, err := unix.EpollWait(instance, events, 0); !errors.Is(err, unix.EINTR) {
+		if count, err := unix.EpollWait(instance, events, int(timeout.Milliseconds())); !errors.Is(err, unix.EINTR) {
 			return count, err
 		}
 	}
@@ -77,7 +80,7 @@ func (p *Poller) Wait(events []Event) ([]Event, error) {
 	err := p.rawGate.Read(func(gate uintptr) (isDone bool) {
 		var count int
 		// Collecting the gate's event disarms it.
-		if count, gateError = collectEvents(int(gate), p.events[:1]); count == 0 {
+		if count, gateError = collectEvents(int(gate), p.events[:1], 0); count == 0 {
 			gateError = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}
 		return count > 0 || gateError != nil
@@ -86,6 +89,16 @@ func (p *Poller) Wait(events []Event) ([]Event, error) {
 		return events, fmt.Errorf("wait for sockets: %w", err)
 	}
 	return p.Poll(events)
+}
+
+// WaitOnThread is Wait for a goroutine that handles the events itself. See waitHabit.
+func (p *Poller) WaitOnThread(events []Event) (_ []Event, err error) {
+	count := len(events)
+	p.habit.wait(func() bool {
+		events, err = p.appendEvents(events, threadWaitTimeout)
+		return len(events) > count || err != nil
+	}, func() { events, err = p.Wait(events) })
+	return events, err
 }
 
 // Interrupt ends the current and every later Wait.

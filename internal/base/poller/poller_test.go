@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/readset/readset/internal/base/host"
 )
 
 // newWatchedSocket returns a socket whose first event has been collected, and its peer.
@@ -28,6 +30,43 @@ func waitForEvents(t *testing.T, p *Poller) (events []Event) {
 		require.NoError(t, err)
 	}
 	return events
+}
+
+func TestWaitOnThreadMissesNoInput(t *testing.T) {
+	p, socket, peer := newWatchedSocket(t)
+	for index := range 2000 {
+		go func() {
+			if index%200 == 0 { // outlasts a wait on the thread
+				time.Sleep(5 * time.Millisecond)
+			}
+			_, _ = Send(peer, []byte("a"))
+		}()
+		for count := 0; count == 0; count, _ = Receive(socket, make([]byte, 2)) {
+			_, err := p.WaitOnThread(nil)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestThreadSignalConsumesEachNotificationOnce(t *testing.T) {
+	request, answer := NewThreadSignal(host.NewSystem().NewSignal()), NewThreadSignal(host.NewSystem().NewSignal())
+	const roundCount = 2000
+	answerCount := 0
+	go func() {
+		for index := range roundCount {
+			if request.Wait(host.Forever); index%200 == 0 { // outlasts a wait on the thread
+				time.Sleep(5 * time.Millisecond)
+			}
+			answerCount++
+			answer.Notify()
+		}
+	}()
+	for index := range roundCount {
+		request.Notify()
+		require.True(t, answer.Wait(host.Forever))
+		require.Equal(t, index+1, answerCount)
+	}
+	require.False(t, answer.Wait(time.Millisecond))
 }
 
 func TestWaitMissesNoInput(t *testing.T) {

@@ -70,10 +70,14 @@ func (b *recordBuffer) Write(record []byte) (int, error) {
 // costs as much as the call itself. Deadlines apply as usual.
 type rawSocket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	polled atomic.Pointer[polledSocket] // which then replaces the other fields
 }
 
 func (s *rawSocket) Read(buffer []byte) (count int, err error) {
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Read(buffer)
+	}
 	waitError := s.raw.Read(func(descriptor uintptr) bool {
 		count, err = poller.Receive(int(descriptor), buffer)
 		return !errors.Is(err, syscall.EAGAIN)
@@ -88,6 +92,9 @@ func (s *rawSocket) Read(buffer []byte) (count int, err error) {
 }
 
 func (s *rawSocket) Write(buffer []byte) (int, error) {
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Write(buffer)
+	}
 	count := s.writeWithoutBlocking(buffer)
 	if count == len(buffer) {
 		return count, nil
@@ -96,9 +103,21 @@ func (s *rawSocket) Write(buffer []byte) (int, error) {
 	return count + restCount, err
 }
 
+func (s *rawSocket) Close() error {
+	err := s.Conn.Close() // first, so that a concurrent receiver.receive fails or has set polled
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Close()
+	}
+	return err
+}
+
 // writeWithoutBlocking returns how many bytes the socket took. It leaves errors to the next Write, which
 // meets them again.
 func (s *rawSocket) writeWithoutBlocking(buffer []byte) (count int) {
+	if polled := s.polled.Load(); polled != nil {
+		count, _ = polled.transfer(poller.Send, buffer)
+		return count
+	}
 	_ = s.raw.Write(func(descriptor uintptr) bool {
 		count, _ = poller.Send(int(descriptor), buffer)
 		return true

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 )
@@ -62,6 +63,7 @@ type TCP struct {
 	tasks            sync.WaitGroup
 	warningLog       rate.Sometimes
 	roundTripSeconds prometheus.Observer
+	receiver         *receiver // nil without ReceiveAsGuest
 
 	mutex sync.RWMutex
 	// connections holds those of each address, oldest first. Frames go to the newest: a peer that
@@ -110,6 +112,12 @@ func (t *TCP) GetDialError(address string) error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.failures[address].err
+}
+
+// ReceiveAsGuest makes one goroutine read all connections, as the guest of pool. It must precede Listen.
+func (t *TCP) ReceiveAsGuest(pool *batch.Pool) (err error) {
+	t.receiver, err = startReceiver(pool)
+	return err
 }
 
 // Listen implements Transport.
@@ -165,6 +173,9 @@ func (t *TCP) Close() error {
 		err = t.options.Listener.Close()
 	}
 	t.tasks.Wait()
+	if t.receiver != nil {
+		t.receiver.stop()
+	}
 	return err
 }
 
@@ -320,6 +331,14 @@ func (t *TCP) exchangeHellos(connection *connection, socket *socket, requiredVer
 }
 
 func (t *TCP) receiveFrames(from string, connection *connection) {
+	if t.receiver == nil {
+		t.readFrames(from, connection)
+	} else if err := t.receiver.receive(connection.socket.raw, func() { t.readFrames(from, connection) }); err != nil {
+		t.logWarning(from, err)
+	}
+}
+
+func (t *TCP) readFrames(from string, connection *connection) {
 	go connection.drainQueue(nil) // after recordDialResult, so that no delivery precedes the removal of the last dial error
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	for {

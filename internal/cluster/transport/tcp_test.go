@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/certs"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
@@ -41,9 +43,20 @@ func listenOn(t testing.TB, address string) net.Listener {
 	return listener
 }
 
-func startProcess(t testing.TB, options Options) *testProcess {
+// newCarrier receives as a storage node does if it has a listener.
+func newCarrier(t testing.TB, options Options) *TCP {
 	carrier, err := NewTCP(options)
 	require.NoError(t, err)
+	if options.Listener != nil {
+		pool := batch.NewPool(host.NewSystem(), 2, func() {})
+		t.Cleanup(pool.Close)
+		require.NoError(t, carrier.ReceiveAsGuest(pool))
+	}
+	return carrier
+}
+
+func startProcess(t testing.TB, options Options) *testProcess {
+	carrier := newCarrier(t, options)
 	process := &testProcess{TCP: carrier, deliveries: make(chan delivery, 10_000)}
 	carrier.Listen(func(from string, envelope *wire.Envelope) { process.deliveries <- delivery{from, envelope} })
 	t.Cleanup(func() { _ = carrier.Close() })
@@ -74,8 +87,7 @@ func createNodeConfig(t testing.TB) (*tls.Config, string) {
 }
 
 func TestIsReceivingOnlyWhileOneFrameMakesProgress(t *testing.T) {
-	node, err := NewTCP(Options{Listener: listenOn(t, "127.0.0.1:0")})
-	require.NoError(t, err)
+	node := newCarrier(t, Options{Listener: listenOn(t, "127.0.0.1:0")})
 	isHandling, release := make(chan struct{}), make(chan struct{})
 	node.Listen(func(string, *wire.Envelope) {
 		close(isHandling)
@@ -104,6 +116,29 @@ func TestIsReceivingOnlyWhileOneFrameMakesProgress(t *testing.T) {
 	}
 	close(release)
 	require.Eventually(t, isIdle, testTimeout, 5*time.Millisecond)
+}
+
+func TestBlockedHandlerStopsOnlyItsOwnConnection(t *testing.T) {
+	node, release := &testProcess{TCP: newCarrier(t, Options{Listener: listenOn(t, "127.0.0.1:0")}), deliveries: make(chan delivery, 10)}, make(chan struct{})
+	const blockingSequence, clientCount = 2, 5
+	node.Listen(func(from string, envelope *wire.Envelope) {
+		if node.deliveries <- (delivery{from, envelope}); envelope.Sequence == blockingSequence {
+			<-release
+		}
+	})
+	defer node.Close()
+	for range clientCount {
+		client := startProcess(t, Options{})
+		for sequence := uint64(1); sequence <= blockingSequence; sequence++ { // the first may be read by the connection's own goroutine
+			client.Send(node.GetAddress(), newEnvelope(sequence, 1))
+			require.Equal(t, sequence, node.receive(t).envelope.Sequence)
+		}
+		client.Send(node.GetAddress(), newEnvelope(blockingSequence+1, 1))
+	}
+	close(release)
+	for range clientCount {
+		require.EqualValues(t, blockingSequence+1, node.receive(t).envelope.Sequence)
+	}
 }
 
 func TestConcurrentSendersKeepTheirOrderAndBytes(t *testing.T) {
@@ -217,7 +252,14 @@ func acceptSilently(t *testing.T, listener net.Listener) {
 }
 
 func TestUnresponsivePeerHasABoundedQueueUntilReset(t *testing.T) {
-	listener, client := listenOn(t, "127.0.0.1:0"), startProcess(t, Options{})
+	t.Run("client", func(t *testing.T) { checkQueueUntilReset(t, startProcess(t, Options{})) })
+	t.Run("node", func(t *testing.T) {
+		checkQueueUntilReset(t, startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0")}))
+	})
+}
+
+func checkQueueUntilReset(t *testing.T, client *testProcess) {
+	listener := listenOn(t, "127.0.0.1:0")
 	address, envelope := listener.Addr().String(), newEnvelope(1, 1<<20)
 	client.Send(address, envelope)
 	acceptSilently(t, listener)

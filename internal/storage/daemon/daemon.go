@@ -19,6 +19,7 @@ import (
 
 	"github.com/readset/readset/internal/base/durable"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/poller"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/mesh"
 	"github.com/readset/readset/internal/cluster/transport"
@@ -200,7 +201,7 @@ func (d *Daemon) startInstance() (*instance, error) {
 	d.registry.Store(registry)
 	running.node, err = storage.Start(storage.Config{
 		Host: system, Mesh: running.mesh, Engine: running.engine, Address: network.Address, Zone: options.Zone,
-		Connections: carrier, MaxClusterVersion: options.MaxClusterVersion,
+		Connections: carrier, ReceiveAsGuest: carrier.ReceiveAsGuest, LogSignal: poller.NewThreadSignal(system.NewSignal()), MaxClusterVersion: options.MaxClusterVersion,
 		CheckAddress:  func(storeID uint64) error { return checkAdvertisedAddress(options, storeID, addressProbeTimeout) },
 		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Registerer: registry, Tuning: options.Tuning,
 		OnFailure: func(err error) {

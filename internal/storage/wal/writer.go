@@ -23,6 +23,7 @@ type Positions interface {
 // Config holds the dependencies of a Writer.
 type Config struct {
 	Host      host.Host
+	Wake      host.Signal // nil selects Host.NewSignal
 	Log       engine.Log
 	Positions Positions
 	// OnSync is called after waiters have been told, with the duration of their sync, or 0 if they needed none.
@@ -43,7 +44,6 @@ func (f WaiterFunc) ObserveDurable() { f() }
 // Writer is safe for concurrent use.
 type Writer struct {
 	config Config
-	wake   host.Signal
 
 	mutex                 sync.Mutex
 	pending               pendingFrame
@@ -60,7 +60,10 @@ type pendingFrame struct {
 
 // NewWriter returns a Writer that does nothing until Run.
 func NewWriter(config Config) *Writer {
-	return &Writer{config: config, wake: config.Host.NewSignal()}
+	if config.Wake == nil {
+		config.Wake = config.Host.NewSignal()
+	}
+	return &Writer{config: config}
 }
 
 // Replay visits the frames that were written before the engine was opened.
@@ -99,7 +102,7 @@ func (w *Writer) Flush() {
 	defer w.mutex.Unlock()
 	if !w.isWriting && w.hasWork() {
 		w.isWriting = true
-		w.wake.Notify()
+		w.config.Wake.Notify()
 	}
 }
 
@@ -117,7 +120,7 @@ func (w *Writer) Stop() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isStopping = true
-	w.wake.Notify()
+	w.config.Wake.Notify()
 }
 
 // Run writes frames until Stop, or a failure of the disk.
@@ -131,7 +134,7 @@ func (w *Writer) Run() error {
 			if w.mutex.Unlock(); isStopping {
 				return nil
 			}
-			w.wake.Wait(host.Forever)
+			w.config.Wake.Wait(host.Forever)
 			continue
 		}
 		current, w.pending = w.pending, current
