@@ -51,6 +51,10 @@ type CommitsReport struct {
 type CommitStep struct {
 	OfferedPerSecond float64 `json:"offeredPerSecond"`
 	Figures
+	// OneParticipantShare is the fraction of the storage transactions that committed in a single region.
+	OneParticipantShare float64 `json:"oneParticipantShare"`
+	// CommitsPerCoreSecond counts the CPU time of storage nodes and servers.
+	CommitsPerCoreSecond float64 `json:"commitsPerCoreSecond"`
 }
 
 // RunCommits measures the mutations of the dispatch workload without any subscription.
@@ -88,6 +92,8 @@ func RunCommits(ctx context.Context, options RateOptions) (*CommitsReport, error
 		report := &CommitsReport{Setup: r.setup, Verdict: r.makeVerdict(findings)}
 		for index, measured := range periods {
 			step := CommitStep{OfferedPerSecond: options.Rates[index], Figures: measured.makeFigures(findings)}
+			step.OneParticipantShare = computeOneParticipantShare(measured.start.usage, measured.end.usage)
+			step.CommitsPerCoreSecond = divide(step.GoodputPerSecond, step.StorageCPUCores+step.SubscriptionServerCPUCores)
 			if report.Steps = append(report.Steps, step); time.Duration(step.Answer.P99) <= NormalLatency {
 				report.MaxCommitsPerSecond = max(report.MaxCommitsPerSecond, step.GoodputPerSecond)
 			}
@@ -99,10 +105,10 @@ func RunCommits(ctx context.Context, options RateOptions) (*CommitsReport, error
 // WriteText implements Report.
 func (r *CommitsReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
-	writeTable(output, "offered/s\tgoodput/s\tanswer p50 ms\tp99\trefusals\tstorage cores\tserver cores\tgenerator lag p99", func(table io.Writer) {
+	writeTable(output, "offered/s\tgoodput/s\tanswer p50 ms\tp99\trefusals\tone participant\tstorage cores\tserver cores\tcommits/s per core\tgenerator cores\tlag p99", func(table io.Writer) {
 		for _, step := range r.Steps {
-			printLine(table, "%.0f\t%.0f\t%s\t%s\t%d\t%.2f\t%.2f\t%s", step.OfferedPerSecond, step.GoodputPerSecond, step.Answer.P50, step.Answer.P99,
-				step.RefusalCount, step.StorageCPUCores, step.SubscriptionServerCPUCores, step.GeneratorLag.P99)
+			printLine(table, "%.0f\t%.0f\t%s\t%s\t%d\t%.0f%%\t%.2f\t%.2f\t%.0f\t%.2f\t%s", step.OfferedPerSecond, step.GoodputPerSecond, step.Answer.P50, step.Answer.P99,
+				step.RefusalCount, 100*step.OneParticipantShare, step.StorageCPUCores, step.SubscriptionServerCPUCores, step.CommitsPerCoreSecond, step.GeneratorCPUCores, step.GeneratorLag.P99)
 		}
 	})
 	printLine(output, "\n%.0f commits/s with an answer p99 of at most %s", r.MaxCommitsPerSecond, NormalLatency)
