@@ -129,7 +129,7 @@ func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
 	}
 	c.windowSize = min(max(clusterBatchCount/max(requesterCount, 1), 1), maxInFlightCount)
 	c.overlapDelay = max(time.Duration(requesterCount)*clusterOverlapInterval, minOverlapDelay)
-	c.relay.setRelays(relays, c.config.NewRequestID)
+	c.relay.setRelays(relays)
 	// A leader announces itself once it issues timestamps, which may be after a follower has named it.
 	if c.info = info; isNewTerm && info.SystemTerm >= c.leaderTerm {
 		c.changeLeader(info.SystemLeaderAddress, info.SystemTerm)
@@ -212,7 +212,7 @@ func (c *Client) Flush(now time.Duration) {
 	c.next, c.inFlight = batch{stampCallbacks: sent.stampCallbacks[count:]}, append(c.inFlight, sent)
 	sent.stampCallbacks, sent.requestID, sent.sendTime = sent.stampCallbacks[:count:count], c.config.NewRequestID(), now
 	if len(sent.forwarded) == 0 { // two nodes may each take the other for a relay
-		sent.relayAddress = c.relay.address
+		sent.relayAddress = c.relay.getAddress(sent.requestID, now)
 	}
 	c.sendBatch(sent, false)
 }

@@ -36,7 +36,7 @@ func NewFollower(client *Client) *Follower { return &Follower{client: client} }
 // SetClusterInfo tells the Follower which relays there are.
 func (f *Follower) SetClusterInfo(info *wire.ClusterInfo) {
 	f.clusterID = info.ClusterId
-	f.relay.setRelays(listIntentRelays(info), f.client.config.NewRequestID)
+	f.relay.setRelays(listIntentRelays(info))
 }
 
 // IsWaiting reports whether a request is in flight.
@@ -45,7 +45,7 @@ func (f *Follower) IsWaiting() bool { return f.requestID != 0 }
 // Request asks for the intents above from.
 func (f *Follower) Request(from kv.Timestamp, now time.Duration) {
 	f.requestID, f.from = f.client.config.NewRequestID(), from
-	f.relayAddress, f.minRelayedEnd = f.relay.address, f.client.config.Clock.GetTimestampBefore(FollowTimeout)
+	f.relayAddress, f.minRelayedEnd = f.relay.getAddress(f.requestID, now), f.client.config.Clock.GetTimestampBefore(FollowTimeout)
 	if f.relayAddress == "" {
 		f.sendRequest(now, f.client.GetLeaderAddress())
 	} else {
@@ -73,7 +73,7 @@ func (f *Follower) Tick(now time.Duration) {
 	case f.leaderAddress != f.client.GetLeaderAddress():
 		f.retryAtOracle(now, f.client.GetLeaderAddress())
 	case now >= f.requestTime+FollowTimeout:
-		f.relay.avoid(f.relayAddress, f.requestID)
+		f.relay.avoid(f.relayAddress, now)
 		isQueued := func(address string) bool {
 			return address == f.leaderAddress && f.IsAnswerQueued != nil && f.IsAnswerQueued(f.requestTime, now)
 		}
@@ -94,7 +94,7 @@ func (f *Follower) Receive(requestID uint64, frame *wire.IntentFrame, now time.D
 		return false
 	}
 	if end < f.minRelayedEnd {
-		f.relay.avoid(f.relayAddress, requestID)
+		f.relay.avoid(f.relayAddress, now)
 	}
 	f.requestID = 0
 	return true

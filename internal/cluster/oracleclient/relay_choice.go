@@ -11,6 +11,8 @@ const (
 	// A working relay answers within relayDelayFactor round trips to the oracle: its own, and the wait for its previous batch.
 	relayDelayFactor = 4
 	maxRelayTimeout  = relayDelayFactor * resendInterval
+	// failedRelayRetention is how long a process does without the relays that have failed it. While all are down, each costs a timeout so often.
+	failedRelayRetention = 10 * time.Second
 )
 
 // ListRelays returns the addresses of the storage nodes that merge timestamp requests: the first info.RelayCount active
@@ -40,24 +42,43 @@ func listIntentRelays(info *wire.ClusterInfo) []string {
 // relays lose their requesters to the others. Its zero value has no relay.
 type relayChoice struct {
 	addresses []string
-	address   string // empty if requests go to the oracle itself
+	address   string // empty if a relay has to be chosen
+	// failedAddresses are not chosen before retryTime.
+	failedAddresses []string
+	retryTime       time.Duration
 }
 
-// setRelays keeps the current relay if addresses has it, and otherwise chooses one by random, which must differ among processes.
-func (r *relayChoice) setRelays(addresses []string, random func() uint64) {
-	r.addresses = addresses
-	if len(addresses) == 0 {
+func (r *relayChoice) setRelays(addresses []string) {
+	if r.addresses = addresses; !slices.Contains(addresses, r.address) {
 		r.address = ""
-	} else if !slices.Contains(addresses, r.address) {
-		r.address = addresses[random()%uint64(len(addresses))]
 	}
 }
 
-// avoid chooses another relay by random, if failedAddress is the current relay and not the only one.
-func (r *relayChoice) avoid(failedAddress string, random uint64) {
-	if count := uint64(len(r.addresses)); failedAddress == r.address && count > 1 {
-		r.address = r.addresses[(uint64(slices.Index(r.addresses, r.address))+1+random%(count-1))%count]
+// getAddress returns an empty address if there is no relay or all have failed, so that requests go to the oracle itself.
+// random must differ among processes.
+func (r *relayChoice) getAddress(random uint64, now time.Duration) string {
+	if r.address != "" || len(r.addresses) == 0 {
+		return r.address
 	}
+	if now >= r.retryTime {
+		r.failedAddresses = nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.addresses), func(address string) bool { return slices.Contains(r.failedAddresses, address) })
+	if len(candidates) > 0 {
+		r.address = candidates[random%uint64(len(candidates))]
+	}
+	return r.address
+}
+
+// avoid ends the use of failedAddress, if that is the current relay.
+func (r *relayChoice) avoid(failedAddress string, now time.Duration) {
+	if failedAddress == "" || failedAddress != r.address {
+		return
+	}
+	if now >= r.retryTime {
+		r.failedAddresses = nil
+	}
+	r.address, r.failedAddresses, r.retryTime = "", append(r.failedAddresses, failedAddress), now+failedRelayRetention
 }
 
 // assessRelay follows the completion of a batch. The duration of a retry at the oracle tells a failed relay from a slow oracle
@@ -69,7 +90,7 @@ func (c *Client) assessRelay(sent *batch, now time.Duration) {
 	}
 	expectedTime := min(relayDelayFactor*(now-sent.retryTime), maxRelayTimeout)
 	if !sent.answer.IsRelayed && expectedTime <= c.relayTimeout {
-		c.relay.avoid(sent.silentRelayAddress, sent.requestID)
+		c.relay.avoid(sent.silentRelayAddress, now)
 	}
 	c.relayTimeout = max(c.relayTimeout, expectedTime)
 }

@@ -52,6 +52,23 @@ func TestOnlyAFasterOracleChangesTheRelay(t *testing.T) {
 	require.Equal(t, []kv.Timestamp{10, 20, 30}, c.timestamps)
 }
 
+func TestEachFailedRelayCostsOneTimeout(t *testing.T) {
+	c, failed := newRelayedClient("8"), map[string]bool{}
+	for range 3 {
+		failed[c.sendToRelay(t)] = true
+		c.advanceTime(resendInterval)
+		c.confirmLastRequest(10)
+	}
+	require.Len(t, failed, 3)
+	c.addresses = nil
+	c.RequestStamp(c.record)
+	c.Flush(c.now)
+	require.Equal(t, c.GetLeaderAddress(), c.addresses[0])
+	c.confirmLastRequest(20)
+	c.advanceTime(failedRelayRetention)
+	require.Contains(t, failed, c.sendToRelay(t))
+}
+
 func TestRelayDividesItsTimestampsAndForgetsUnansweredGrants(t *testing.T) {
 	c, firstTimestamps := newRelayedClient("4"), map[string]kv.Timestamp{}
 	send := c.config.Send

@@ -52,6 +52,7 @@ func listScenarios() []scenario {
 		{name: "relays-under-minority", configure: useRelays, run: (*world).runMinorityFaults},
 		{name: "relays-under-overlapping", configure: useRelays, run: (*world).runOverlappingFaults},
 		{name: "relays-under-changes", configure: useRelays, run: (*world).runFaultsDuringChanges},
+		{name: "relay-faults", configure: useRelays, run: runRelayFaults},
 		{name: "expiry-under-minority", configure: useTime, run: (*world).runMinorityFaults},
 		{name: "expiry-under-changes", configure: useTime, run: (*world).runFaultsDuringChanges},
 		{name: "change-log-under-overlapping", configure: useTime, run: withChangeReader((*world).runOverlappingFaults)},
