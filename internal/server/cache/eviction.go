@@ -85,6 +85,7 @@ func (c *Cache) sweepIdleEntries() {
 		c.mutex.Lock()
 		c.advanceHand(&hand, func(s *slot) bool {
 			if e := s.entry.load(); e.getCount() > 1 {
+				c.points.blocks[hand.shard].recordChange(e)
 				c.points.byteCount -= c.foldIdleHistory(&s.entry, kv.Span{Start: e.getKey(0)})
 			}
 			return s.usage.lower(usedByTransaction)
@@ -94,6 +95,7 @@ func (c *Cache) sweepIdleEntries() {
 		})
 		c.log.discardOldCommits(c.host.Now())
 		c.mutex.Unlock()
+		c.packShards()
 	}
 }
 

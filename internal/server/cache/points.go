@@ -20,6 +20,7 @@ const (
 type pointTable struct {
 	shards     [shardCount]atomicSlots
 	usedCounts [shardCount]int
+	blocks     [shardCount]blockUsage
 	count      int
 	byteCount  int
 }
@@ -98,14 +99,16 @@ func (t *pointTable) prefetchKeys(shard uint64) {
 
 // putEntry inserts e, or replaces the entry with the same key.
 func (t *pointTable) putEntry(e entry, hash uint64, level usageLevel) {
+	shard := hash % shardCount
 	t.byteCount += len(e)
+	t.blocks[shard].recordChange(e)
 	if existing, old := t.findSlot(e.getKey(0), hash); existing != nil {
 		t.byteCount -= len(old)
+		t.blocks[shard].recordChange(old)
 		existing.entry.store(e)
 		existing.usage.raise(level)
 		return
 	}
-	shard := hash % shardCount
 	t.count++
 	t.usedCounts[shard]++
 	if slotCount := len(t.getSlots(shard)); t.usedCounts[shard] > slotCount*3/4 {
@@ -164,6 +167,7 @@ func (t *pointTable) removeMatching(shard uint64, isRemoved func(*slot) bool) {
 			t.count--
 			t.usedCounts[shard]--
 			t.byteCount -= len(current.entry.load())
+			t.blocks[shard].recordChange(current.entry.load())
 			current.entry.store(nil)
 			hasGap = true
 		case hasGap:
