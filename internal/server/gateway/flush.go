@@ -17,6 +17,9 @@ const (
 	flushChunkSize = 16
 	// maxPromptPushCount is the number of subscribers of one change above which the rest have low priority.
 	maxPromptPushCount = 1024
+	// lowPriorityRampInterval is the flushQueue.rampInterval of the writes of a herd. On all processors at once, they would keep
+	// the other work of the machine waiting, and gain nothing that a client notices.
+	lowPriorityRampInterval = 40 * time.Millisecond
 )
 
 // flushQueue holds connections that have output. The updates that one gets while it waits here share a write.
@@ -24,21 +27,31 @@ type flushQueue struct {
 	pool        *batch.Pool
 	route       batch.Route // zero for prompt writes
 	waitSeconds prometheus.Observer
+	// Unless rampInterval is 0, one job runs at a time, and one more for each rampInterval since the queue was last empty.
+	rampInterval time.Duration
+	getTime      func() time.Duration
 
-	mutex       sync.Mutex
-	connections fifo.Queue[*connection]
-	jobCount    int // that have not started
+	mutex        sync.Mutex
+	connections  fifo.Queue[*connection]
+	jobCount     int // that have not started
+	runningCount int
+	startTime    time.Duration // when the queue was last empty
 }
 
 func (q *flushQueue) addConnection(c *connection) {
 	q.mutex.Lock()
+	if q.rampInterval != 0 && q.connections.GetLength() == 0 {
+		q.startTime = q.getTime()
+	}
 	q.connections.Push(c)
 	q.scheduleAndUnlock()
 }
 
-// scheduleAndUnlock keeps a job queued for each chunk. Running jobs do not count, since one flush may take long.
+// scheduleAndUnlock keeps a job queued for each chunk, within the ramp. Running jobs do not count for a chunk, since one flush
+// may take long.
 func (q *flushQueue) scheduleAndUnlock() {
-	needsJob := q.jobCount*flushChunkSize < q.connections.GetLength()
+	needsJob := q.jobCount*flushChunkSize < q.connections.GetLength() &&
+		(q.rampInterval == 0 || time.Duration(q.jobCount+q.runningCount)*q.rampInterval <= q.getTime()-q.startTime)
 	if needsJob {
 		q.jobCount++
 	}
@@ -50,10 +63,15 @@ func (q *flushQueue) scheduleAndUnlock() {
 
 // RunJob implements batch.Job.
 func (q *flushQueue) RunJob(w *batch.Worker) {
+	defer func() {
+		q.mutex.Lock()
+		q.runningCount--
+		q.scheduleAndUnlock()
+	}()
 	for index := range flushChunkSize {
 		q.mutex.Lock()
 		if index == 0 {
-			q.jobCount = max(0, q.jobCount-1)
+			q.jobCount, q.runningCount = max(0, q.jobCount-1), q.runningCount+1
 		}
 		var next [3]*connection
 		count := copy(next[:], q.connections.GetElements())
@@ -73,7 +91,7 @@ func (q *flushQueue) RunJob(w *batch.Worker) {
 func (q *flushQueue) expediteLateFlushes(now time.Duration) {
 	q.mutex.Lock()
 	connections := slices.Clone(q.connections.GetElements())
-	q.mutex.Unlock()
+	q.scheduleAndUnlock() // the only running job may be in a long flush
 	for _, c := range connections {
 		if c.mutex.Lock(); c.firstDirty != nil && now >= c.flushDeadline {
 			c.queueFlushAndUnlock(promptly)

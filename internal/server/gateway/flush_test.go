@@ -167,3 +167,17 @@ func TestLabelThatOnlyEndsStalenessWaitsForTheTick(t *testing.T) {
 	when, _ = s.setResult(&encodedValue{}, 3)
 	require.Equal(t, promptly, when)
 }
+
+func TestWritesOfAHerdTakeProcessorsOneByOne(t *testing.T) {
+	pool := batch.NewPool(host.NewSystem(), 8, func() {})
+	pool.Close() // so that every job stays counted
+	now := time.Hour
+	queue := flushQueue{pool: pool, rampInterval: lowPriorityRampInterval, getTime: func() time.Duration { return now }}
+	for expectedCount := 1; expectedCount <= 4; expectedCount++ {
+		for range 10 * flushChunkSize {
+			queue.addConnection(&connection{})
+		}
+		require.Equal(t, expectedCount, queue.jobCount)
+		now += lowPriorityRampInterval
+	}
+}

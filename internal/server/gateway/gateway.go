@@ -136,6 +136,7 @@ func New(config Config) *Gateway {
 		closed:             make(chan struct{}),
 		streamMoves:        make(chan struct{}),
 	}
+	g.lowPriorityFlushes.rampInterval, g.lowPriorityFlushes.getTime = lowPriorityRampInterval, g.getTime
 	g.labelFlushes.target = &g.lowPriorityFlushes
 	g.sockets.waitForEvents = (*poller.Poller).Wait
 	g.balancer.URL = config.AdvertisedURL
