@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -159,16 +160,30 @@ func newPrincipal(claims jwt.MapClaims) (Principal, error) {
 			return Principal{}, newRefusal("%v: %v", jwt.ErrTokenInvalidClaims, jwt.ErrTokenNotValidYet)
 		}
 	}
-	identity := make(function.Identity, len(claims)+1)
+	identity, err := encodeClaims(claims)
+	if err != nil {
+		return Principal{}, err
+	}
+	return Principal{Identity: identity, ExpiresAt: expiration.Time}, nil
+}
+
+// encodeClaims puts all names and values in one allocation, since they live as long as a connection.
+func encodeClaims(claims jwt.MapClaims) (function.Identity, error) {
+	fields := make([]string, 0, 2*len(claims))
 	for name, claim := range claims {
 		encoded, err := json.Marshal(claim) // canonical, because it sorts object keys
 		if err != nil {
-			return Principal{}, newRefusal("token claim %q: %v", name, err)
+			return nil, newRefusal("token claim %q: %v", name, err)
 		}
-		identity[name] = string(encoded)
+		fields = append(fields, name, string(encoded))
+	}
+	identity, text := make(function.Identity, len(claims)+1), strings.Join(fields, "")
+	for field := range slices.Chunk(fields, 2) {
+		nameEnd, end := len(field[0]), len(field[0])+len(field[1])
+		identity[text[:nameEnd]], text = text[nameEnd:end], text[end:]
 	}
 	identity[function.AuthenticatedClaim] = "true"
-	return Principal{Identity: identity, ExpiresAt: expiration.Time}, nil
+	return identity, nil
 }
 
 // IsExpiredTokenOf reports whether token has the iss and sub of principal, and an exp that has passed. It does not verify token.

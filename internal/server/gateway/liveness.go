@@ -108,16 +108,20 @@ func (g *Gateway) monitorLiveness() {
 	defer ticker.Stop()
 	// The wheel holds each open connection once, at the index of the period in which it is due.
 	var wheel [maxUncheckedTicks*checksPerTick + 1][]*connection
+	var due []*connection
 	for startTime, position := g.getTime(), 0; ; {
 		select {
 		case <-ticker.C:
 		case <-g.closed:
 			return
 		}
-		now, wallClock, due := g.getTime(), time.Now(), g.registry.takeUnscheduled()
+		now, wallClock := g.getTime(), time.Now()
+		due = append(due[:0], g.registry.takeUnscheduled()...)
 		for ; position < int((now-startTime+period/2)/period); position++ {
 			slot := &wheel[(position+1)%len(wheel)]
-			due, *slot = append(due, *slot...), nil
+			due = append(due, *slot...)
+			clear(*slot)
+			*slot = (*slot)[:0]
 		}
 		for index, c := range due {
 			memory.Prefetch(due[min(index+livenessPrefetchDistance, len(due)-1)])
@@ -126,6 +130,7 @@ func (g *Gateway) monitorLiveness() {
 				*slot = append(*slot, c)
 			}
 		}
+		clear(due)
 		g.lowPriorityFlushes.expediteLateFlushes(now)
 		g.heartbeatFlushes.expediteLateFlushes(now)
 		g.closeRetainedSockets()

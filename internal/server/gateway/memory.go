@@ -224,7 +224,7 @@ func (s *subscription) chargeCalls(memory *budget.Account) *function.Error {
 // releaseMemory requires that s is unbound. The scheduler may refer to s for long after. While s is in its
 // connection's dirty list, it stays charged, and must be released again when it leaves.
 func (s *subscription) releaseMemory() {
-	s.calls, s.latest, s.sent = nil, nil, nil
+	s.calls, s.singleCall[0], s.latest, s.sent = nil, protocol.Call{}, nil, nil
 	if s.dropUnusedValues(); !s.isDirty {
 		s.memory.Release(&s.charge)
 	}

@@ -115,7 +115,7 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 	case request.MinIntervalMillis > uint64(protocol.MaxMinInterval.Milliseconds()):
 		return nil, newMinIntervalError(strconv.FormatUint(request.MinIntervalMillis, 10))
 	case !s.isGroup:
-		s.calls = []protocol.Call{request.Call}
+		s.singleCall[0], s.calls = request.Call, s.singleCall[:]
 	case request.Function != "" || request.Arguments != nil:
 		return nil, newInvalidRequest("group excludes function and args")
 	case len(s.calls) == 0:

@@ -49,6 +49,10 @@ type subscription struct {
 	minInterval time.Duration   // see scheduler.Request
 	calls       []protocol.Call // nil once closed
 	charge      budget.Charge   // for calls
+
+	// The memory of calls and of the first binding, unless isGroup. Each allocation that lives on costs every collection a cache miss.
+	singleCall   [1]protocol.Call
+	firstBinding binding
 }
 
 // schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
@@ -82,21 +86,31 @@ type binding struct {
 // which it must close. The caller holds the subscriber's lock.
 func (s *subscription) rebind(owner subscriber, principal auth.Principal) schedulerHandle {
 	handle := s.unbind()
-	s.binding = &binding{subscriber: owner, subscription: s, isAdmin: principal.IsAdmin, isResumed: s.sentLabel != 0}
+	if s.binding = &s.firstBinding; s.isGroup || s.firstBinding.subscription != nil {
+		s.binding = new(binding)
+	}
+	*s.binding = binding{subscriber: owner, subscription: s, isAdmin: principal.IsAdmin, isResumed: s.sentLabel != 0}
 	return handle
 }
 
 // unbind stops deliveries and returns the handle to close. The caller holds the subscriber's lock.
 func (s *subscription) unbind() (handle schedulerHandle) {
 	if s.binding != nil {
-		handle = s.binding.handle
-		s.binding.stopAdvanceTimer()
+		handle = s.binding.takeHandle()
 	}
 	s.binding = nil
 	s.discardUnsent()
 	s.dropUnusedValues()
 	s.dropMemberValues()
 	s.dropOversizedValue()
+	return handle
+}
+
+// takeHandle requires the subscriber's lock. It leaves b no reference to its identity, since the subscription may contain b.
+func (b *binding) takeHandle() schedulerHandle {
+	handle := b.handle
+	b.handle, b.restart = nil, nil
+	b.stopAdvanceTimer()
 	return handle
 }
 
@@ -115,6 +129,9 @@ func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) 
 		return
 	}
 	calls := b.subscription.calls
+	if !b.subscription.isGroup {
+		calls = []protocol.Call{calls[0]} // releaseMemory clears singleCall
+	}
 	if b.isResumed {
 		b.restart = func(next *binding) { next.start(queries, principal) }
 	}
@@ -315,10 +332,12 @@ func (b *binding) scheduleRestartAndUnlock(refusal *function.Error) {
 			return
 		}
 		next := &binding{subscriber: b.subscriber, subscription: s, isAdmin: b.isAdmin, isResumed: true, refusal: refusal}
+		restart := b.restart
+		handle := b.takeHandle()
 		s.binding = next
 		b.subscriber.unlock()
-		closeHandles(b.handle)
-		b.restart(next)
+		closeHandles(handle)
+		restart(next)
 	})
 	if b.refusal != nil && b.refusal.Message == refusal.Message {
 		b.subscriber.unlock()

@@ -22,6 +22,9 @@ const maxCachedDeltas = 8
 // maxPrefetchedBytes is the start of a value, after which the processor prefetches by itself.
 const maxPrefetchedBytes = 1 << 10
 
+// maxInlineDeltaBytes holds the change of a few fields.
+const maxInlineDeltaBytes = 80
+
 // valueBytes is the memory of an encodedValue, its scheduler.Result and a small delta.
 const valueBytes = 512
 
@@ -40,6 +43,9 @@ type encodedValue struct {
 	mutex     sync.Mutex // held to compute a delta, and guards hash
 	hash      string
 	memory    budget.Shared
+	// Most values have one short delta, which needs no allocation.
+	firstDelta   cachedDelta
+	firstSplices [maxInlineDeltaBytes]byte
 }
 
 // cachedDelta is a node of an immutable list.
@@ -151,14 +157,20 @@ func (v *encodedValue) getDelta(base *encodedValue) []byte {
 
 // addDelta is getDelta for a base that differs only in edits. It requires v.mutex once v is shared.
 func (v *encodedValue) addDelta(base *encodedValue, edits []protocol.Edit) []byte {
-	delta := &cachedDelta{baseID: base.id, length: 1}
+	head, delta, splices := v.deltas.Load(), &v.firstDelta, v.firstSplices[:0]
+	if head != nil {
+		delta, splices = new(cachedDelta), nil
+	}
+	delta.baseID, delta.length = base.id, 1
 	scratch := getBuffer()
 	if *scratch = protocol.AppendEditDelta(*scratch, base.text, v.text, edits); len(*scratch) < len(v.text)*7/8 {
-		delta.splices = bytes.Clone(*scratch)
+		delta.splices = append(splices, *scratch...)
 	}
 	putBuffer(scratch)
-	if head := v.deltas.Load(); head != nil && head.length < maxCachedDeltas {
+	if head != nil && head.length < maxCachedDeltas {
 		delta.next, delta.length, delta.byteCount = head, head.length+1, head.byteCount
+	} else if head != nil {
+		delta.byteCount = len(v.firstDelta.splices) // which v still refers to
 	}
 	if delta.byteCount += len(delta.splices); delta.byteCount > valueBytes {
 		v.memory.SetExtraBytes(delta.byteCount)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"iter"
 	"slices"
 	"sort"
 
@@ -30,6 +29,11 @@ type History interface {
 	PeekRange(span kv.Span, reverse bool, at kv.Timestamp, visit func(key, stored []byte) bool) (isKnown bool)
 }
 
+// SpanReader returns the spans of a read set in order. An iterator would cost each patch five allocations.
+type SpanReader interface {
+	ReadSpan() (span kv.Span, isPresent bool)
+}
+
 // Request asks for the result of a query at To, given its Result and Trace at From. To must be below the
 // function.Clock.ValidUntil of that result.
 type Request struct {
@@ -38,7 +42,7 @@ type Request struct {
 	// ChangedKeys contains each key of ReadSet that was written above From and at or below To.
 	ChangedKeys KeyFilter
 	// ReadSet has one arbitrary span in place of the spans of each call in Subqueries.
-	ReadSet iter.Seq[kv.Span]
+	ReadSet SpanReader
 	// Subqueries has an element for each call of Recorder.AddSubquery.
 	Subqueries []SubqueryChange
 	Trace      Trace // if it is empty, every read must be unchanged
@@ -122,7 +126,7 @@ func (p *Patcher) findChanges(request *Request, reads reader) bool {
 	if len(reads) > 0 {
 		skipCount = int(reads.readNumber())
 	}
-	for span := range request.ReadSet {
+	for span, isPresent := request.ReadSet.ReadSpan(); isPresent; span, isPresent = request.ReadSet.ReadSpan() {
 		var traced tracedRead
 		if skipCount == 0 {
 			descriptor := reads.readNumber()

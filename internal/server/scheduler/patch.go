@@ -64,19 +64,26 @@ type patchedRun struct {
 	tracedRun
 }
 
-// listSpans implements patch.Request.ReadSet.
-func (t *tracedRun) listSpans(yield func(kv.Span) bool) {
-	for rest, calls := t.readSet, t.calls; len(rest) > 0 || len(calls) > 0; {
-		var span kv.Span
-		if len(calls) > 0 && calls[0].offset == len(t.readSet)-len(rest) {
-			rest, calls = rest[len(calls[0].readSet):], calls[1:]
-		} else {
-			span, rest = rest.SplitFirst()
-		}
-		if !yield(span) {
-			return
-		}
+// spanReader is the part of a tracedRun that a patch has yet to read.
+type spanReader struct {
+	readSet cache.ReadSet
+	offset  int
+	calls   []subqueryCall
+}
+
+// ReadSpan implements patch.SpanReader.
+func (r *spanReader) ReadSpan() (span kv.Span, isPresent bool) {
+	switch {
+	case len(r.calls) > 0 && r.calls[0].offset == r.offset:
+		r.offset, r.calls = r.offset+len(r.calls[0].readSet), r.calls[1:]
+	case r.offset < len(r.readSet):
+		var rest cache.ReadSet
+		span, rest = r.readSet[r.offset:].SplitFirst()
+		r.offset = len(r.readSet) - len(rest)
+	default:
+		return span, false
 	}
+	return span, true
 }
 
 // replaceCalls takes calls with new outcomes and the offsets of t.calls, and corrects the offsets.
@@ -145,10 +152,12 @@ func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
 		calls[index].subqueryOutcome, changes[index] = next, patch.SubqueryChange{Before: previous.result, After: next.result}
 		run.validUntil = chooseEarlier(run.validUntil, next.validUntil)
 	}
+	w.spans = spanReader{readSet: run.readSet, calls: run.calls}
 	text, isPatched := w.patcher.Apply(&patch.Request{
 		History: s.cache, From: r.previous.label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: r.changedKeys,
-		ReadSet: run.listSpans, Subqueries: changes, Trace: run.trace, Result: run.text,
+		ReadSet: &w.spans, Subqueries: changes, Trace: run.trace, Result: run.text,
 	})
+	w.spans = spanReader{}
 	run.text, run.trace, run.validUntil = text, w.patcher.Trace, chooseEarlier(run.validUntil, w.patcher.ValidUntil)
 	run.replaceCalls(calls)
 	return isPatched && run.getTraceBytes() <= patch.MaxBytes

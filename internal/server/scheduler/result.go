@@ -18,7 +18,8 @@ type resultState struct {
 	isIndexWider    bool          // some of the ranges in the index exceed the ranges of readSet
 	intervalCount   int           // changes only under Scheduler.mutex too
 
-	lastChange Change // without its Interval
+	lastChange Change   // without its Interval
+	keyMemory  [48]byte // for a short lastChange.Key
 	// firstChangedAt is the oldest commit that awaits a push, or 0.
 	firstChangedAt kv.Timestamp
 	// changedBeforeRun is cell.changedAt when the last refresh began, and nextChangedAt the first commit above that, or 0.
@@ -35,6 +36,9 @@ func (r *resultState) recordChange(marked change) bool {
 		return false
 	}
 	if timestamp >= r.lastChange.Timestamp {
+		if r.lastChange.Key == nil {
+			r.lastChange.Key = r.keyMemory[:0]
+		}
 		r.lastChange = Change{Timestamp: timestamp, Key: append(r.lastChange.Key[:0], marked.key...)}
 	}
 	first := max(cmp.Or(marked.firstTimestamp, timestamp), label+1)

@@ -21,6 +21,7 @@ type worker struct {
 	frames   []*frame        // by the depth of a subquery, after the frame of the query
 	trace    patch.Trace
 	patcher  patch.Patcher
+	spans    spanReader // of the patcher
 
 	subqueries *subqueryTable // of the Scheduler
 

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -138,7 +137,7 @@ func (a *tracedApp) commitWrites(writes ...string) {
 func (a *tracedApp) refreshQuery(q *tracedQuery) (isPatched bool, _ error) {
 	if len(q.trace) > 0 {
 		var patcher patch.Patcher
-		request := patch.Request{History: a.history, To: 1, ChangedKeys: patch.AllKeys, ReadSet: slices.Values(q.spans), Trace: q.trace, Result: q.result}
+		request := patch.Request{History: a.history, To: 1, ChangedKeys: patch.AllKeys, ReadSet: new(spanList(q.spans)), Trace: q.trace, Result: q.result}
 		q.result, isPatched = patcher.Apply(&request)
 		q.trace = patcher.Trace
 	}
@@ -283,4 +282,14 @@ func TestGeneratedPatchesRevealAMissedRead(t *testing.T) {
 		err := compareGeneratedPatches(t, 0, new(patchCounts), func(i *instance) { i.vm.SetLazySource(unmarkedSource{i, columnID}) })
 		assert.ErrorContains(t, err, "patched: true", "column %d", columnID)
 	}
+}
+
+type spanList []kv.Span
+
+func (l *spanList) ReadSpan() (span kv.Span, isPresent bool) {
+	if len(*l) == 0 {
+		return span, false
+	}
+	span, *l = (*l)[0], (*l)[1:]
+	return span, true
 }
