@@ -9,6 +9,10 @@ const (
 	// MaxWaitTime is how long a mutation waits for admission. It outlasts a failover and the burst after it, and leaves a second
 	// of the 3 s that a mutation may take during a failover. The job then runs regardless, and must refuse itself.
 	MaxWaitTime = 2 * time.Second
+	// maxBurstWaitTime separates a burst from overload. In a burst the functions of mutations take turns, so a rare function does
+	// not wait for the backlog of a frequent one. In overload, turns would admit every call of a rare function, and those calls
+	// often cause the most re-runs. So from this wait on, mutations start in the order of their arrival.
+	maxBurstWaitTime = MaxWaitTime / 4
 	// maxUpdateDelay is the delay of updates above which no mutation starts. A mutation causes many times its own cost in
 	// re-runs and writes, so its turns alone would admit more than the processors can push.
 	maxUpdateDelay = 25 * time.Millisecond

@@ -42,3 +42,29 @@ func TestMassResumeBesideQuickMutationsDelaysNeither(t *testing.T) {
 		require.Less(t, mutations.getStatistics().maxWaitTime, 50*time.Millisecond)
 	})
 }
+
+func TestRareMutationPassesTheBacklogOfABurst(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		var frequentCause Flow
+		frequent := &workload{pool: pool, computeTime: time.Millisecond}
+		for range maxBurstWaitTime * 4 / 5 / time.Millisecond {
+			pool.AddTo(Route{Mutation, &frequentCause, &Flow{}}, frequent)
+		}
+		require.LessOrEqual(t, measureBystander(t, pool, Mutation, maxBurstWaitTime/2), LongJobTime)
+	})
+}
+
+// Storage answers 5,000 mutations a second, and then pauses.
+func TestWindowOutlastsAPause(t *testing.T) {
+	var w window
+	now := time.Duration(0)
+	for ; now < time.Second; now += windowPeriod {
+		w.advance(now)
+		w.opened[w.period%maxExpiryPeriodCount], w.openCount = 125, w.openCount+125
+		w.endPermits(w.period, 125)
+	}
+	w.advance(now + 150*time.Millisecond)
+	require.Greater(t, w.getSize(), 250, "the mutations in progress at that rate and a latency of 50 ms")
+	w.advance(now + time.Second)
+	require.Equal(t, minWindowSize, w.getSize())
+}

@@ -188,7 +188,7 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 		m.checkInvariants()
 		assert.Less(t, step, 60_000, "jobs have not ended")
 	}
-	host.Sleep(h, time.Second)
+	host.Sleep(h, 2*time.Second) // for the windows to shrink
 	m.checkInvariants()
 	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission())
 	p.mutex.Lock()

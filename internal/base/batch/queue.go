@@ -193,7 +193,9 @@ func (p *Pool) chooseLeaf(parent *queue, now time.Duration) *queue {
 	}
 	for parent.current != nil {
 		if parent == &p.classes[Mutation] {
-			parent.current = parent.findOldestCause()
+			if oldest := parent.findOldestCause(); oldest.current == nil || now-oldest.current.readyTime >= maxBurstWaitTime {
+				parent.current = oldest
+			}
 		}
 		child := parent.current
 		switch {
@@ -212,8 +214,7 @@ func (p *Pool) chooseLeaf(parent *queue, now time.Duration) *queue {
 	return nil
 }
 
-// findOldestCause returns the child of a class whose next caller has waited longest. Turns among the functions of mutations
-// would admit every call of a rare function in overload, and those calls often cause the most re-runs.
+// findOldestCause returns the child of a class whose next caller has waited longest.
 func (q *queue) findOldestCause() *queue {
 	oldest := q.current
 	for cause := oldest.next; cause != q.current && oldest.current != nil; cause = cause.next {

@@ -8,6 +8,9 @@ const (
 	// The window's size is the number of permits that ended in the last targetPeriodCount periods. By Little's law it grows
 	// while a permit lasts less than those, and shrinks while it lasts longer.
 	targetPeriodCount = 4
+	// A window loses at most one part in shrinkDivisor in each period. No permit ends during a pause of the process or of storage,
+	// and the backlog after it needs the size from before.
+	shrinkDivisor = 16
 	// A permit expires after twice the mean duration of successful ones, within these bounds. Work that waits for a region that
 	// is down thus does not keep out the rest, while work that waits in the queue of slow storage still counts.
 	minExpiryPeriodCount = 10
@@ -23,6 +26,7 @@ type window struct {
 	firstPeriod           int64         // the permits of earlier ones have expired
 	meanDuration          time.Duration // of successful permits
 	openCount, endedCount int
+	recentSize            int // the size at the end of the last period, shrunk
 	// By the period in which they began, and that in which they ended.
 	opened [maxExpiryPeriodCount]int
 	ended  [targetPeriodCount + 1]int
@@ -39,6 +43,7 @@ func (w *window) advance(now time.Duration) {
 	period := int64(now / windowPeriod)
 	for w.period = max(w.period, period-2*maxExpiryPeriodCount); w.period < period; {
 		w.period++
+		w.recentSize = w.getSize() - w.getSize()/shrinkDivisor
 		ended := &w.ended[w.period%int64(len(w.ended))]
 		w.endedCount, *ended = w.endedCount-*ended, 0
 		lastExpired := w.period - min(max(int64(2*w.meanDuration/windowPeriod), minExpiryPeriodCount), maxExpiryPeriodCount)
@@ -55,7 +60,7 @@ func (w *window) endPermits(period int64, count int) {
 	w.openCount, w.endedCount = w.openCount-count, w.endedCount+count
 }
 
-func (w *window) getSize() int { return max(minWindowSize, w.endedCount) }
+func (w *window) getSize() int { return max(minWindowSize, w.endedCount, w.recentSize) }
 
 func (w *window) hasCapacity(now time.Duration, startedCount int) bool {
 	w.advance(now)
