@@ -120,14 +120,12 @@ func (p *Pool) tryResume(leaf *queue, now time.Duration) bool {
 }
 
 func (p *Pool) needsYield(now time.Duration) bool {
-	return p.ownsProcessors && now-p.yieldTime >= yieldInterval && p.counts[running]+p.counts[runningLong] >= p.getProcessorCount()
+	return p.ownsProcessors && now-p.yieldTime >= yieldInterval &&
+		(p.counts[running]+p.counts[runningLong] >= p.getProcessorCount() || process.IsCollecting())
 }
 
 func (w *Worker) beginJob(leaf *queue, job queuedJob, now time.Duration) {
 	w.leaf, w.job, w.isOverdue = leaf, job, leaf.class == Mutation && now-job.time >= MaxWaitTime
-	if now-job.time >= process.BacklogDelay {
-		process.RecordBacklog()
-	}
 	w.startRunning(now)
 	w.pool.startWorkerIfLate(now)
 	if w.hasOutput {
@@ -143,11 +141,6 @@ func (w *Worker) endJob(now time.Duration) {
 }
 
 func (w *Worker) setState(state workerState) {
-	if w.state == runningLong {
-		process.AddLongTasks(-1)
-	} else if state == runningLong {
-		process.AddLongTasks(1)
-	}
 	w.pool.counts[w.state]--
 	w.pool.counts[state]++
 	w.state = state

@@ -22,6 +22,8 @@ const (
 	// backstopPercent relates the runtime's own heap goal to the headroom. The runtime starts at 70% of its goal or later, so
 	// it collects only if the headroom is overrun between two measurements.
 	backstopPercent = 160
+	// maxAdvanceDivisor bounds the part of the headroom by which a collection starts early.
+	maxAdvanceDivisor = 3
 	// adjustmentInterval is how long the collector's settings may lag behind the memory outside the Go heap.
 	adjustmentInterval = 100 * time.Millisecond
 	// marginDivisor sets the part of a budget that covers that lag, and the runtime's overshoot of its limit.
@@ -48,6 +50,8 @@ func GetDefaultBudgetBytes() (int64, error) {
 
 // memoryUsage is one measurement of the process.
 type memoryUsage struct {
+	time            time.Time
+	cpuTime         time.Duration
 	liveHeapBytes   int64
 	allocatedBytes  int64 // since the start of the process
 	collectionCount uint64
@@ -64,6 +68,8 @@ func measureMemoryUsage() memoryUsage {
 	self, _ := procfs.Self()
 	status, _ := self.Stat()
 	return memoryUsage{
+		time:            time.Now(),
+		cpuTime:         GetCPUTime(),
 		liveHeapBytes:   int64(samples[0].Value.Uint64()),
 		allocatedBytes:  int64(samples[1].Value.Uint64()),
 		collectionCount: samples[2].Value.Uint64(),
@@ -90,13 +96,22 @@ func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
 	}
 }
 
-// adjustCollector never returns. It starts each collection itself, so that collectGarbage can add a processor, and no
+// isCollectionDue reports whether a collection must start now to end within the headroom, given the garbage so far, the bytes
+// that the last adjustmentInterval has added to it, and the duration of the last collection.
+func (s collectorSettings) isCollectionDue(garbageBytes, recentBytes int64, collectionTime time.Duration) bool {
+	expectedBytes := recentBytes * int64(collectionTime/adjustmentInterval+1)
+	return garbageBytes+min(expectedBytes, s.headroomBytes/maxAdvanceDivisor) >= s.headroomBytes
+}
+
+// adjustCollector never returns. It starts each collection itself, so that collectGarbage can choose its processors, and no
 // goroutine has to assist. GOGC replaces the headroom, and GOMEMLIMIT can lower the limit.
 func (m Memory) adjustCollector() {
 	maxLimitBytes, hasFixedPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") != ""
 	var current collectorSettings
-	var collected memoryUsage // the first measurement after the last collection
+	var previous, collected memoryUsage // the last measurement, and the first after the last collection
 	var isCollecting atomic.Bool
+	var meter idleMeter              // guarded by isCollecting
+	var collectionTime time.Duration // likewise
 	stepBytes := max(m.BudgetBytes/64, 1)
 	for ticker := time.NewTicker(adjustmentInterval); ; <-ticker.C {
 		wasCollecting, usage := isCollecting.Load(), measureMemoryUsage()
@@ -109,16 +124,19 @@ func (m Memory) adjustCollector() {
 		if settings.limitBytes != current.limitBytes {
 			debug.SetMemoryLimit(settings.limitBytes)
 		}
-		current = settings
 		if usage.collectionCount != collected.collectionCount {
 			collected = usage
 		}
-		if usage.allocatedBytes-collected.allocatedBytes >= settings.headroomBytes && !hasFixedPercent && !wasCollecting {
+		garbageBytes, recentBytes := usage.allocatedBytes-collected.allocatedBytes, usage.allocatedBytes-previous.allocatedBytes
+		if !hasFixedPercent && !wasCollecting && settings.isCollectionDue(garbageBytes, recentBytes, collectionTime) {
+			usedCores := (usage.cpuTime - previous.cpuTime).Seconds() / usage.time.Sub(previous.time).Seconds()
 			isCollecting.Store(true)
 			go func() {
 				defer isCollecting.Store(false)
-				collectGarbage()
+				collectGarbage(usedCores, &meter)
+				collectionTime = time.Since(usage.time)
 			}()
 		}
+		current, previous = settings, usage
 	}
 }

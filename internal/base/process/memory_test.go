@@ -28,3 +28,11 @@ func TestMemoryOutsideTheRuntimeLowersItsLimit(t *testing.T) {
 		require.Equal(t, expected, settings.limitBytes)
 	}
 }
+
+func TestCollectionStartsEarlyByWhatIsAllocatedDuringIt(t *testing.T) {
+	settings := collectorSettings{headroomBytes: 900}
+	for _, test := range []struct{ recentBytes, expectedStartBytes int64 }{{0, 900}, {10, 850}, {1000, 600}} {
+		require.False(t, settings.isCollectionDue(test.expectedStartBytes-1, test.recentBytes, 4*adjustmentInterval), "%+v", test)
+		require.True(t, settings.isCollectionDue(test.expectedStartBytes, test.recentBytes, 4*adjustmentInterval), "%+v", test)
+	}
+}

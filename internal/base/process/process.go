@@ -11,7 +11,7 @@ import (
 // mutexProfileFraction samples one in so many waits for a mutex, for /debug/pprof/mutex.
 const mutexProfileFraction = 100
 
-var tuning, adapting sync.Once
+var tuning sync.Once
 
 // Tune applies the settings, and keeps the process within its memory from then on. Call it before the heap grows.
 // Only the first call has an effect.
@@ -24,11 +24,4 @@ func Tune(memory Memory) {
 		}
 		go memory.adjustCollector()
 	})
-}
-
-// AdaptProcessors lowers GOMAXPROCS whenever the cores are busy, from then on. Where processes share saturated cores, that saves
-// 7% of the CPU and a third of the median latency. It is off by default because it raises the 99th percentile. Turn it on
-// where throughput matters more than that. See journal/processor-count.md.
-func AdaptProcessors() {
-	adapting.Do(func() { go adjustProcessors() })
 }

@@ -22,14 +22,11 @@ type memoryFlags struct {
 	total, cache byteSize
 	clients      byteSize // of a server
 	runs         byteSize // of a server, for rows, again for TypeScript heaps, and again for actions; it has no flag
-
-	adaptsProcessors bool // see process.AdaptProcessors
 }
 
 func (m *memoryFlags) register(command *cobra.Command, cacheUsage string) {
 	command.Flags().Var(&m.total, "memory", "memory of the whole process (default: 80% of the machine's or container's)")
 	command.Flags().Var(&m.cache, "cache-size", cacheUsage)
-	command.Flags().BoolVar(&m.adaptsProcessors, "adaptive-processors", false, "run fewer threads while the cores are busy, which saves CPU but raises the tail latency")
 }
 
 // resolveTotal sets the default of total, and refuses flags that leave too little of it for other work and for garbage.
@@ -83,8 +80,5 @@ func (m *memoryFlags) resolveForServer() error {
 // tuneProcess makes the collector enforce the budget. See process.Memory for pointerFreeCache.
 func (m *memoryFlags) tuneProcess(pointerFreeCache byteSize, registerer prometheus.Registerer) {
 	process.Tune(process.Memory{BudgetBytes: int64(m.total), CacheBytes: int64(pointerFreeCache)})
-	if m.adaptsProcessors {
-		process.AdaptProcessors()
-	}
 	promauto.With(registerer).NewGauge(prometheus.GaugeOpts{Name: "readset_memory_budget_bytes", Help: "The value of --memory."}).Set(float64(m.total))
 }
