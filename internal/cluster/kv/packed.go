@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 // The packed lists cost one allocation however long they are, and pass from a message into the log as they
@@ -54,6 +55,15 @@ func PackPairs(pairs []Pair) PackedPairs {
 		packed = packed.Append(pair)
 	}
 	return packed
+}
+
+// Unpack returns the pairs, which share the memory of the list, or nil if there are none.
+func (p PackedPairs) Unpack() []Pair {
+	count := 0
+	for range p.All() {
+		count++
+	}
+	return slices.AppendSeq(slices.Grow([]Pair(nil), count), p.All())
 }
 
 // Append returns the list with pair added.

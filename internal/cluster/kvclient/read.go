@@ -172,7 +172,7 @@ func (r *reader) collectAnswers() error {
 
 // convertResult sets ResumeKey also if the range continues in another region.
 func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
-	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All()), LockedKeys: result.LockedKeys}
+	converted := kv.ReadResult{Pairs: kv.PackedPairs(result.Pairs).Unpack(), LockedKeys: result.LockedKeys}
 	converted.Timestamps, converted.ResumeTimestamp, converted.MaxRequestMillis = result.Timestamps, result.ResumeTimestamp, result.MaxRequestMillis
 	if len(result.LockOwners) == len(result.LockedKeys) {
 		for _, owner := range result.LockOwners {

@@ -158,24 +158,23 @@ func (c *Cache) installPoint(e entry, level usageLevel) {
 	writes := c.findWrites(kv.Span{Start: key}, timestamp)
 	if len(writes) == 0 {
 		c.points.putEntry(e, hash, level)
-	} else if c.draftFill(e, writes) {
+	} else if c.draft.loadEntry(e); c.draft.addWrites(writes) {
 		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
 	}
 }
 
-// draftFill sets c.draft to e with writes, and reports whether the result is small enough to cache.
-func (c *Cache) draftFill(e entry, writes []*loggedWrite) bool {
-	c.draft.loadEntry(e)
+// addWrites adds the logged writes to a fill, and reports whether the result is small enough to cache.
+func (d *draft) addWrites(writes []*loggedWrite) bool {
 	writeCount, byteCount := 0, 0
 	for _, write := range writes {
 		switch write.state {
 		case valueKnown:
 			byteCount += len(write.Value)
 			if writeCount++; writeCount < maxEntryVersionCount {
-				c.draft.addVersion(version{write.Key, write.Value, write.stamp.Timestamp})
+				d.addVersion(version{write.Key, write.Value, write.stamp.Timestamp})
 			}
 		case valueSkipped:
-			c.draft.limit = min(c.draft.limit, write.stamp.Timestamp)
+			d.limit = min(d.limit, write.stamp.Timestamp)
 		}
 	}
 	return writeCount < maxEntryVersionCount && byteCount < maxEntryBytes
@@ -206,42 +205,44 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 	covered := request.Span
 	var e entry
 	if results := s.readStorage([]kv.ReadRange{request}); results != nil {
-		covered, e = packRange(request, results[0], own.timestamp)
+		var content draft
+		covered = content.loadResult(request, results[0], own.timestamp)
+		e = newEntry(content.validity, content.versions)
 	}
 	if isShared {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if e != nil {
-			c.installRange(e, covered, s.level)
+			c.draft.loadEntry(e)
+			c.installRange(covered, s.level)
 		}
 		c.finishFlight(own)
 	}
 	return covered, e
 }
 
-// installRange caches e as the content of span. It requires c.mutex.
-func (c *Cache) installRange(e entry, span kv.Span, level usageLevel) {
-	writes := c.findWrites(span, e.getBase())
-	if c.log.getFloor().Timestamp <= e.getBase() && c.draftFill(e, writes) {
+// installRange caches c.draft, which was just read, as the content of span. It requires c.mutex.
+func (c *Cache) installRange(span kv.Span, level usageLevel) {
+	writes := c.findWrites(span, c.draft.base)
+	if c.log.getFloor().Timestamp <= c.draft.base && c.draft.addWrites(writes) {
 		c.segments.replaceRange(c.mergeEmptyNeighbors(span), &c.draft, level)
 		c.enforceMemoryLimit()
 	}
 }
 
-// packRange returns the part of the request that result covers, and its content.
-func packRange(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestamp) (kv.Span, entry) {
-	versions := make([]version, len(result.Pairs))
-	for index, pair := range result.Pairs {
-		versions[index] = version{key: pair.Key, value: pair.Value}
+// loadResult replaces the content of the draft with result, and returns the part of the request that result covers.
+func (d *draft) loadResult(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestamp) kv.Span {
+	d.validity, d.versions = validity{timestamp, noLimit}, slices.Grow(d.versions[:0], len(result.Pairs))
+	for _, pair := range result.Pairs {
+		d.versions = append(d.versions, version{key: pair.Key, value: pair.Value})
 	}
 	if request.Reverse {
-		slices.Reverse(versions)
+		slices.Reverse(d.versions)
 	}
-	covered := request.Span
 	if result.ResumeKey != nil {
-		covered = getLeadingPart(covered, result.ResumeKey, request.Reverse)
+		return getLeadingPart(request.Span, result.ResumeKey, request.Reverse)
 	}
-	return covered, newEntry(validity{timestamp, noLimit}, versions)
+	return request.Span
 }
 
 // readStorage returns nil if it failed the snapshot.

@@ -2,9 +2,12 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -94,7 +97,7 @@ type loaderEvent struct {
 type loadRequest struct {
 	at     kv.Stamp
 	ranges []kv.ReadRange
-	reads  []*sharedRead // parallel to ranges
+	reads  []sharedRead // parallel to ranges
 }
 
 // sharedRead is the read of one range.
@@ -140,51 +143,61 @@ func (l *Loader) Start(load *Load) {
 }
 
 func (l *Loader) handleEvents(events []loaderEvent) {
-	var requests []*loadRequest
+	var loads []*Load
 	for _, event := range events {
 		if event.load != nil {
-			requests = l.addLoad(requests, event.load)
+			loads = append(loads, event.load)
 		}
 	}
-	for _, request := range requests {
-		l.cache.metrics.storageRequests.Inc()
-		l.cache.metrics.storageReads.Add(float64(len(request.ranges)))
-		l.cache.store.TryRead(request.at, request.ranges, loadTimeout, func(indexes []int, results []kv.ReadResult) {
-			l.mailbox.Post(loaderEvent{request: request, indexes: indexes, results: results})
-		})
+	slices.SortStableFunc(loads, func(a, b *Load) int { return cmp.Compare(a.at.Timestamp, b.at.Timestamp) })
+	for len(loads) > 0 {
+		count := 1
+		for count < len(loads) && loads[count].at == loads[0].at {
+			count++
+		}
+		l.sendRequest(loads[:count])
+		loads = loads[count:]
 	}
 	for _, event := range events {
 		if event.request != nil {
 			l.installResults(event)
 			for _, index := range event.indexes {
-				l.finishRead(event.request.reads[index])
+				l.finishRead(&event.request.reads[index])
 			}
 		}
 	}
 }
 
-// addLoad adds the ranges of load that nobody is reading to the request for its stamp.
-func (l *Loader) addLoad(requests []*loadRequest, load *Load) []*loadRequest {
-	requestIndex := slices.IndexFunc(requests, func(request *loadRequest) bool { return request.at == load.at })
-	reads := make([]sharedRead, len(load.ranges))
-	for index, missed := range load.ranges {
-		hash := l.cache.hashKey(missed.Span.Start)
-		if !missed.Span.IsPoint() {
-			hash += l.cache.hashKey(missed.Span.End) * 3
-		}
-		if other := l.reads[hash]; other != nil && other.timestamp <= load.at.Timestamp {
-			other.otherLoads = append(other.otherLoads, load)
-			continue
-		}
-		if requestIndex < 0 {
-			requestIndex, requests = len(requests), append(requests, &loadRequest{at: load.at})
-		}
-		request, read := requests[requestIndex], &reads[index]
-		*read, l.reads[hash] = sharedRead{hash: hash, timestamp: load.at.Timestamp, firstLoad: load}, read
-		request.ranges, request.reads = append(request.ranges, missed), append(request.reads, read)
+// sendRequest reads the ranges of loads, which have one stamp, that nobody is reading.
+func (l *Loader) sendRequest(loads []*Load) {
+	c, rangeCount := l.cache, 0
+	for _, load := range loads {
+		rangeCount += len(load.ranges)
 	}
-	load.pendingCount, load.ranges = len(load.ranges), nil
-	return requests
+	request := &loadRequest{at: loads[0].at, ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
+	for _, load := range loads {
+		for _, missed := range load.ranges {
+			hash := c.hashKey(missed.Span.Start)
+			if !missed.Span.IsPoint() {
+				hash = xxh3.HashSeed(missed.Span.End, hash)
+			}
+			if other := l.reads[hash]; other != nil && other.timestamp <= load.at.Timestamp {
+				other.otherLoads = append(other.otherLoads, load)
+				continue
+			}
+			request.ranges, request.reads = append(request.ranges, missed), append(request.reads, sharedRead{hash: hash, timestamp: load.at.Timestamp, firstLoad: load})
+			l.reads[hash] = &request.reads[len(request.reads)-1]
+		}
+		load.pendingCount, load.ranges = len(load.ranges), nil
+	}
+	if len(request.ranges) == 0 {
+		return
+	}
+	c.metrics.storageRequests.Inc()
+	c.metrics.storageReads.Add(float64(len(request.ranges)))
+	c.store.TryRead(request.at, request.ranges, loadTimeout, func(indexes []int, results []kv.ReadResult) {
+		l.mailbox.Post(loaderEvent{request: request, indexes: indexes, results: results})
+	})
 }
 
 func (l *Loader) installResults(answer loaderEvent) {
@@ -196,8 +209,7 @@ func (l *Loader) installResults(answer loaderEvent) {
 		if request.Span.IsPoint() {
 			c.installPoint(newPointEntry(request.Span.Start, result, timestamp), usedByQuery)
 		} else {
-			covered, e := packRange(request, result, timestamp)
-			c.installRange(e, covered, usedByQuery)
+			c.installRange(c.draft.loadResult(request, result, timestamp), usedByQuery)
 		}
 	}
 	c.enforceMemoryLimit()

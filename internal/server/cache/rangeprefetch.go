@@ -32,9 +32,8 @@ func (s *Snapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCount i
 		if result.IsSkipped {
 			continue
 		}
-		covered, fetched := packRange(requests[requestIndex], result, timestamp)
 		c.mutex.Lock()
-		c.installRange(fetched, covered, s.level)
+		c.installRange(c.draft.loadResult(requests[requestIndex], result, timestamp), s.level)
 		c.mutex.Unlock()
 	}
 	return s.err

@@ -128,3 +128,20 @@ func TestFirstRunLoadsTheReadsThatFollowFromItsInputsTogether(t *testing.T) {
 		requireCosts(1, 3)
 	})
 }
+
+// A window of 128 runs of 120 ms each would need 3.75 s.
+func TestWindowGrowsWhileEachRoundTripOfFirstRunsIsShort(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const queryCount = 4000
+		for index := range queryCount {
+			f.commit(strconv.Itoa(index), fmt.Sprint("->next", index))
+		}
+		f.store.readDelay.Store(int64(60 * time.Millisecond))
+		var resumed []*recorder
+		for index := range queryCount {
+			resumed = append(resumed, f.subscribe(newResumedRequest("get", strconv.Itoa(index))))
+		}
+		sleepFor(2 * time.Second)
+		require.Equal(t, queryCount, countResults(resumed))
+	})
+}

@@ -49,6 +49,7 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 			sleepFor(readDelay)
 			// A run takes its permit at its first read, so the runs on other processors can exceed the window.
 			require.InDelta(t, windowSize, countResults(resumed)-earlierCount, windowSize/8, "the window bounds the reads in progress")
+			require.InDelta(t, (index+1)*windowSize, countResults(resumed), windowSize/4)
 			require.True(t, mutation.isAdmitted.Load())
 			if index == 9 {
 				resumed[len(resumed)-1].requireEvents("stale")
