@@ -49,9 +49,19 @@ type Store interface {
 	// one after another, so none may block for long. The feed starts at the first from other than 0. If from is 0, or the feed
 	// has passed it, the first update may reset the whole key space.
 	Follow(from Timestamp, observer func(*FeedUpdate))
-	// SetSpanFilter makes the feed ask skip about each range that a large transaction may change at a stamp, in timestamp order.
-	// If skip returns true, no observer gets those commits, and the frontier does not wait for them. skip must not block or call the Store.
-	SetSpanFilter(skip func(span Span, stamp Stamp) bool)
+	// SetFeedFilter applies to all observers.
+	SetFeedFilter(filter FeedFilter)
+}
+
+// FeedFilter lets the feed skip commits under TablePrefix. No observer gets a commit that was skipped, and no frontier waits for it.
+// Its methods must not block or call the Store.
+type FeedFilter interface {
+	// SkipSpan reports whether to skip a range that a large transaction may change at stamp.
+	SkipSpan(span Span, stamp Stamp) bool
+	// GetUnreadIndexes returns the indexes whose intents the oracle need not send.
+	GetUnreadIndexes() IndexSet
+	// SkipIndexes reports whether to skip the intents of indexes that the oracle has omitted, up to stamp. If not, the feed asks again.
+	SkipIndexes(indexes IndexSet, stamp Stamp) bool
 }
 
 // ReadCallback gets the results of a prefix of the ranges with the given indexes. The others have failed. It may be called before
@@ -278,7 +288,7 @@ const (
 )
 
 // Frontier is a map from keys to resolved timestamps: every commit on a key at or
-// below its resolved timestamp has been reported as an intent or a commit, or is covered by a reset, or was skipped by the span filter.
+// below its resolved timestamp has been reported as an intent or a commit, or is covered by a reset, or was skipped by the FeedFilter.
 type Frontier interface {
 	// Get returns the lowest resolved timestamp in span.
 	Get(span Span) Timestamp

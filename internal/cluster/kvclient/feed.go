@@ -30,7 +30,7 @@ type feed struct {
 	stamps *stampSource
 
 	observers []*observer
-	skipSpan  func(kv.Span, kv.Stamp) bool // may be nil
+	filter    kv.FeedFilter // may be nil
 	wake      host.Signal
 	// Every intent at or below position is in an update, or covered by a fetch. It is 0 until the feed starts.
 	position kv.Timestamp
@@ -81,11 +81,18 @@ func (f *feed) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	f.markUpdated()
 }
 
-// SetSpanFilter implements kv.Store.
-func (f *feed) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
+// SetFeedFilter implements kv.Store.
+func (f *feed) SetFeedFilter(filter kv.FeedFilter) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.skipSpan = skip
+	f.filter = filter
+}
+
+func (f *feed) requestIntents(now time.Duration) {
+	if f.filter != nil {
+		f.follower.UnreadIndexes = f.filter.GetUnreadIndexes()
+	}
+	f.follower.Request(f.position, now)
 }
 
 func (f *feed) isStarted() bool { return f.position != 0 }
@@ -116,7 +123,7 @@ func (f *feed) deliverUpdates() {
 			holds, f.haveHoldsChanged = f.listHolds(), false
 		}
 		if !f.follower.IsWaiting() {
-			f.follower.Request(position, f.host.Now())
+			f.requestIntents(f.host.Now())
 		}
 		f.mutex.Unlock()
 		if haveHoldsChanged {
@@ -210,6 +217,10 @@ func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.
 	}
 	f.stamps.clock.ObserveStamp(frame.To)
 	f.stamps.observeStamp(to)
+	if f.filter != nil && len(frame.OmittedIndexes) > 0 && !f.filter.SkipIndexes(kv.DecodeIndexSet(frame.OmittedIndexes), to) {
+		f.requestIntents(now)
+		return
+	}
 	if frame.From > f.position {
 		f.metrics.feedGaps.Inc()
 		f.startSpanFetch(&fetch{span: kv.KeySpace, from: f.position, to: frame.From}, now)
@@ -220,7 +231,7 @@ func (f *feed) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.
 			switch stamp := (kv.Stamp{Timestamp: timestamp, CatalogVersion: to.CatalogVersion}); {
 			case span.IsPoint():
 				f.pending.Intents = append(f.pending.Intents, kv.Intent{Stamp: stamp, Key: span.Start})
-			case f.skipSpan != nil && f.skipSpan(span, stamp):
+			case f.filter != nil && f.filter.SkipSpan(span, stamp):
 				f.metrics.skippedSpans.Inc()
 			case len(f.fetches.spans)+len(f.answered) >= maxSpanBacklog:
 				f.metrics.feedResets.Inc()

@@ -16,6 +16,8 @@ const FollowTimeout = 250 * time.Millisecond
 type Follower struct {
 	// IsAnswerQueued reports whether the answer to a request of requestTime may be waiting on a slow link. It may be nil.
 	IsAnswerQueued func(requestTime, now time.Duration) bool
+	// UnreadIndexes are those whose intents the next request need not return. It must not change while a request is in flight.
+	UnreadIndexes kv.IndexSet
 
 	client    *Client
 	clusterID uint64
@@ -55,7 +57,7 @@ func (f *Follower) Request(from kv.Timestamp, now time.Duration) {
 
 func (f *Follower) sendRequest(now time.Duration, addresses ...string) {
 	f.leaderAddress, f.requestTime = f.client.GetLeaderAddress(), now
-	body := &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: f.from, IsRelayed: f.relayAddress != ""}}
+	body := &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: f.from, IsRelayed: f.relayAddress != "", UnreadIndexes: f.UnreadIndexes.Encode()}}
 	for _, address := range addresses {
 		f.client.config.Send(address, &wire.Message{RequestId: f.requestID, ClusterId: f.clusterID, Body: body})
 	}

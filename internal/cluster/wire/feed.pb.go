@@ -27,7 +27,8 @@ type FollowIntents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The recipient answers from its copy of the log. If that starts above `from`, the frame is empty, and the oracle has to be asked.
-	IsRelayed     bool `protobuf:"varint,2,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	IsRelayed     bool   `protobuf:"varint,2,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	UnreadIndexes []byte `protobuf:"bytes,3,opt,name=unread_indexes,json=unreadIndexes,proto3" json:"unread_indexes,omitempty"` // a kv.IndexSet whose intents the answer may omit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,16 +77,24 @@ func (x *FollowIntents) GetIsRelayed() bool {
 	return false
 }
 
-// IntentFrame has every intent in (from, to]. An intent says that some keys may change at exactly its
+func (x *FollowIntents) GetUnreadIndexes() []byte {
+	if x != nil {
+		return x.UnreadIndexes
+	}
+	return nil
+}
+
+// IntentFrame has every intent in (from, to], but for omitted_indexes. An intent says that some keys may change at exactly its
 // timestamp, and no key changes without one. If `from` exceeds that of the request, the oracle lacks the
 // intents in between, and the leaders have to be asked for their Changes.
 type IntentFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *FencedStamp           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`           // its catalog version is that of all the intents
-	Intents       []byte                 `protobuf:"bytes,3,opt,name=intents,proto3" json:"intents,omitempty"` // kv.PackedIntents
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	From           uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To             *FencedStamp           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`                                               // its catalog version is that of all the intents
+	Intents        []byte                 `protobuf:"bytes,3,opt,name=intents,proto3" json:"intents,omitempty"`                                     // kv.PackedIntents
+	OmittedIndexes []byte                 `protobuf:"bytes,4,opt,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"` // a kv.IndexSet of the request's unread_indexes that had intents
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IntentFrame) Reset() {
@@ -135,6 +144,13 @@ func (x *IntentFrame) GetTo() *FencedStamp {
 func (x *IntentFrame) GetIntents() []byte {
 	if x != nil {
 		return x.Intents
+	}
+	return nil
+}
+
+func (x *IntentFrame) GetOmittedIndexes() []byte {
+	if x != nil {
+		return x.OmittedIndexes
 	}
 	return nil
 }
@@ -536,15 +552,17 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\foracle.proto\"B\n" +
+	"data.proto\x1a\foracle.proto\"i\n" +
 	"\rFollowIntents\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18\x02 \x01(\bR\tisRelayed\"a\n" +
+	"is_relayed\x18\x02 \x01(\bR\tisRelayed\x12%\n" +
+	"\x0eunread_indexes\x18\x03 \x01(\fR\runreadIndexes\"\x8a\x01\n" +
 	"\vIntentFrame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12$\n" +
 	"\x02to\x18\x02 \x01(\v2\x14.readset.FencedStampR\x02to\x12\x18\n" +
-	"\aintents\x18\x03 \x01(\fR\aintents\"\xbd\x01\n" +
+	"\aintents\x18\x03 \x01(\fR\aintents\x12'\n" +
+	"\x0fomitted_indexes\x18\x04 \x01(\fR\x0eomittedIndexes\"\xbd\x01\n" +
 	"\aChanges\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12!\n" +
 	"\x04span\x18\x02 \x01(\v2\r.readset.SpanR\x04span\x12\x12\n" +

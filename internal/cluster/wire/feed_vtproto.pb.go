@@ -27,6 +27,11 @@ func (m *FollowIntents) CloneVT() *FollowIntents {
 	r := new(FollowIntents)
 	r.From = m.From
 	r.IsRelayed = m.IsRelayed
+	if rhs := m.UnreadIndexes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnreadIndexes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +54,11 @@ func (m *IntentFrame) CloneVT() *IntentFrame {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Intents = tmpBytes
+	}
+	if rhs := m.OmittedIndexes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OmittedIndexes = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -228,6 +238,13 @@ func (m *FollowIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadIndexes) > 0 {
+		i -= len(m.UnreadIndexes)
+		copy(dAtA[i:], m.UnreadIndexes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadIndexes)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.IsRelayed {
 		i--
 		if m.IsRelayed {
@@ -275,6 +292,13 @@ func (m *IntentFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedIndexes) > 0 {
+		i -= len(m.OmittedIndexes)
+		copy(dAtA[i:], m.OmittedIndexes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedIndexes)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Intents) > 0 {
 		i -= len(m.Intents)
@@ -667,6 +691,10 @@ func (m *FollowIntents) SizeVT() (n int) {
 	if m.IsRelayed {
 		n += 2
 	}
+	l = len(m.UnreadIndexes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -685,6 +713,10 @@ func (m *IntentFrame) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Intents)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OmittedIndexes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -894,6 +926,40 @@ func (m *FollowIntents) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRelayed = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadIndexes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadIndexes = append(m.UnreadIndexes[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnreadIndexes == nil {
+				m.UnreadIndexes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1032,6 +1098,40 @@ func (m *IntentFrame) UnmarshalVT(dAtA []byte) error {
 			m.Intents = append(m.Intents[:0], dAtA[iNdEx:postIndex]...)
 			if m.Intents == nil {
 				m.Intents = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedIndexes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedIndexes = append(m.OmittedIndexes[:0], dAtA[iNdEx:postIndex]...)
+			if m.OmittedIndexes == nil {
+				m.OmittedIndexes = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -40,7 +40,7 @@ func (c *Cache) startFollowing() {
 	c.mutex.Lock()
 	c.log.start(stamp)
 	c.mutex.Unlock()
-	c.store.SetSpanFilter(c.followed.skipUnlessFollowed)
+	c.store.SetFeedFilter(&c.followed)
 	c.store.Follow(stamp.Timestamp, c.observeUpdate)
 }
 

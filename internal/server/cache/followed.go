@@ -2,24 +2,22 @@ package cache
 
 import (
 	"bytes"
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
-// followedSpans lets a server skip the large transactions of an import or a backfill, whose intents name spans, unless it has read
-// there. Every key is searched in the log before it is cached or its readers rely on the feed, and that search reports it here.
-// It is safe for concurrent use.
-//
-// A slot has the keys under kv.TablePrefix with one second byte, which are those of one index up to 128 indexes.
+// followedSpans lets a server skip the intents of the indexes that it has never read, and the large transactions, whose intents name
+// spans, outside what it has read of an index. Imports and backfills are such commits. Every key is searched in the log before it is
+// cached or its readers rely on the feed, and that search reports it here. It is safe for concurrent use.
 type followedSpans struct {
-	slots [math.MaxUint8 + 1]atomic.Pointer[followedBounds] // nil until the first search
+	slots [kv.IndexSlotCount]atomic.Pointer[followedBounds] // nil until the first search
 
-	// mutex serializes the changes of slots, and guards newestSkipped.
-	mutex         sync.Mutex
-	newestSkipped [math.MaxUint8 + 1]kv.Stamp
+	// mutex serializes the changes of slots, and guards the fields below.
+	mutex           sync.Mutex
+	newestSkipped   [kv.IndexSlotCount]kv.Stamp
+	followedIndexes kv.IndexSet // the slots that are not nil
 }
 
 // followedBounds is immutable.
@@ -41,7 +39,7 @@ func findSlots(span kv.Span) (first, end int) {
 	case span.IsPoint():
 		return first, first + 1
 	case span.End[0] != kv.TablePrefix:
-		return first, math.MaxUint8 + 1
+		return first, kv.IndexSlotCount
 	case len(span.End) == 2:
 		return first, int(span.End[1])
 	default:
@@ -77,11 +75,44 @@ func (f *followedSpans) extendSlot(index int, span kv.Span) *followedBounds {
 	}
 	extended := &followedBounds{cloneSpan(span), f.newestSkipped[index]}
 	f.slots[index].Store(extended)
+	f.followedIndexes.Add(byte(index))
 	return extended
 }
 
-// skipUnlessFollowed is the filter of kv.Store.SetSpanFilter.
-func (f *followedSpans) skipUnlessFollowed(span kv.Span, stamp kv.Stamp) (isSkipped bool) {
+// GetUnreadIndexes implements kv.FeedFilter.
+func (f *followedSpans) GetUnreadIndexes() kv.IndexSet {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	unread := f.followedIndexes
+	for index := range unread {
+		unread[index] ^= 0xff
+	}
+	return unread
+}
+
+// SkipIndexes implements kv.FeedFilter.
+func (f *followedSpans) SkipIndexes(indexes kv.IndexSet, stamp kv.Stamp) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if indexes.Overlaps(&f.followedIndexes) {
+		return false
+	}
+	for index := range f.newestSkipped {
+		if indexes.Contains(byte(index)) {
+			f.recordSkip(index, stamp)
+		}
+	}
+	return true
+}
+
+func (f *followedSpans) recordSkip(index int, stamp kv.Stamp) {
+	if stamp.Timestamp > f.newestSkipped[index].Timestamp {
+		f.newestSkipped[index] = stamp
+	}
+}
+
+// SkipSpan implements kv.FeedFilter.
+func (f *followedSpans) SkipSpan(span kv.Span, stamp kv.Stamp) bool {
 	if !tableSpan.Covers(span) {
 		return false
 	}
@@ -94,7 +125,7 @@ func (f *followedSpans) skipUnlessFollowed(span kv.Span, stamp kv.Stamp) (isSkip
 		}
 	}
 	for index := first; index < end; index++ {
-		f.newestSkipped[index] = stamp
+		f.recordSkip(index, stamp)
 	}
 	return true
 }

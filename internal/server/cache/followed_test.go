@@ -30,7 +30,7 @@ func TestFollowedSpanIsNeverSkippedAboveItsFloor(t *testing.T) {
 		f := &followedSpans{}
 		var followed []kv.Span
 		skipped := map[kv.Timestamp]kv.Span{}
-		for timestamp := kv.Timestamp(1); timestamp < 20; timestamp++ {
+		for _, timestamp := range rapid.SliceOfNDistinct(rapid.Uint64Range(1, 100), 20, 20, rapid.ID).Draw(t, "timestamps") {
 			switch span := drawSlotSpan(t); {
 			case rapid.IntRange(0, 2).Draw(t, "operation") == 0:
 				followed = append(followed, span)
@@ -38,7 +38,7 @@ func TestFollowedSpanIsNeverSkippedAboveItsFloor(t *testing.T) {
 				for skippedAt, other := range skipped {
 					require.True(t, skippedAt <= floor.Timestamp || !other.Overlaps(span), "%s was skipped at %d", other, skippedAt)
 				}
-			case f.skipUnlessFollowed(toRange(span), kv.Stamp{Timestamp: timestamp}):
+			case f.SkipSpan(toRange(span), kv.Stamp{Timestamp: timestamp}):
 				require.False(t, slices.ContainsFunc(followed, span.Overlaps), "%s is followed", span)
 				require.EqualValues(t, kv.TablePrefix, span.Start[0])
 				skipped[timestamp] = span
@@ -53,11 +53,24 @@ func TestLargeTransactionIsSkippedOutsideWhatWasReadOfItsIndex(t *testing.T) {
 	f.follow(kv.Span{Start: newTableKey(1, 20), End: newTableKey(1, 30)})
 	f.follow(kv.Span{Start: newTableKey(2), End: newTableKey(3)})
 	stamp := kv.Stamp{Timestamp: 5}
-	require.False(t, f.skipUnlessFollowed(kv.Span{Start: newTableKey(1, 29), End: newTableKey(1, 40)}, stamp))
-	require.True(t, f.skipUnlessFollowed(kv.Span{Start: newTableKey(1, 30), End: newTableKey(1, 40)}, stamp))
-	require.True(t, f.skipUnlessFollowed(kv.Span{Start: newTableKey(3, 1), End: newTableKey(3, 40)}, stamp))
+	require.False(t, f.SkipSpan(kv.Span{Start: newTableKey(1, 29), End: newTableKey(1, 40)}, stamp))
+	require.True(t, f.SkipSpan(kv.Span{Start: newTableKey(1, 30), End: newTableKey(1, 40)}, stamp))
+	require.True(t, f.SkipSpan(kv.Span{Start: newTableKey(3, 1), End: newTableKey(3, 40)}, stamp))
 	require.Zero(t, f.follow(kv.Span{Start: newTableKey(1, 15)}), "a read within the bounds is not repeated")
 	require.Equal(t, stamp, f.follow(kv.Span{Start: newTableKey(1, 35)}))
+}
+
+func TestIndexIsSkippedUntilItIsRead(t *testing.T) {
+	f, stamp := &followedSpans{}, kv.Stamp{Timestamp: 5}
+	var omitted kv.IndexSet
+	omitted.Add(1)
+	omitted.Add(2)
+	require.True(t, f.SkipIndexes(omitted, stamp))
+	require.Zero(t, f.follow(kv.Span{Start: newTableKey(3, 1)}))
+	require.Equal(t, stamp, f.follow(kv.Span{Start: newTableKey(2, 1)}))
+	require.False(t, f.SkipIndexes(omitted, kv.Stamp{Timestamp: 6}), "the request was sent before the read")
+	unread := f.GetUnreadIndexes()
+	require.Equal(t, []bool{true, false, false, true}, []bool{unread.Contains(1), unread.Contains(2), unread.Contains(3), unread.Contains(4)})
 }
 
 func TestReadBelowASkippedTransactionIsNeitherCurrentNorCachedBeyondIt(t *testing.T) {
@@ -74,7 +87,7 @@ func TestReadBelowASkippedTransactionIsNeitherCurrentNorCachedBeyondIt(t *testin
 			stamps := map[string]kv.Stamp{}
 			for _, value := range []string{"old", "middle", "new"} {
 				stamps[value] = kv.Stamp{Timestamp: store.Write(kv.Pair{Key: key, Value: []byte(value)})}
-				require.True(t, store.SkipSpan(toRange(kv.Span{Start: key}), stamps[value]))
+				require.True(t, c.followed.SkipSpan(toRange(kv.Span{Start: key}), stamps[value]))
 			}
 			c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{timestamp: stamps["new"].Timestamp}})
 			for _, expected := range []string{"old", "middle", "new", "new"} {
@@ -89,7 +102,7 @@ func TestReadBelowASkippedTransactionIsNeitherCurrentNorCachedBeyondIt(t *testin
 			require.Equal(t, stamps["new"], change)
 			change, _ = c.FindChange(NewReadSet(kv.Span{Start: key}), stamps["new"].Timestamp)
 			require.Zero(t, change)
-			require.False(t, store.SkipSpan(toRange(kv.Span{Start: key}), stamps["new"]))
+			require.False(t, c.followed.SkipSpan(toRange(kv.Span{Start: key}), stamps["new"]))
 		})
 	}
 }

@@ -42,7 +42,7 @@ func (r *IntentRelay) ReceiveFollow(to wire.Requester, request *wire.FollowInten
 		r.startLog(request.From)
 		r.requestFrame(now)
 	}
-	r.addFollower(follower{to, request.From})
+	r.addFollower(newFollower(to, request))
 }
 
 func (r *IntentRelay) startLog(floor kv.Timestamp) {
@@ -54,7 +54,7 @@ func (r *IntentRelay) addFollower(f follower) {
 	if f.from < r.log.floor {
 		r.Send(f.to.Address, &wire.Message{RequestId: f.to.RequestID, Body: &wire.Message_IntentFrame{IntentFrame: &wire.IntentFrame{}}})
 	} else {
-		r.log.addFollower(f.to, f.from)
+		r.log.addFollower(f)
 	}
 }
 

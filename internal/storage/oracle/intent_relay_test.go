@@ -59,7 +59,7 @@ func TestRelayedFramesEqualTheOraclesLog(t *testing.T) {
 			},
 			"answer": func(*rapid.T) {
 				for _, request := range requests {
-					source.addFollower(wire.Requester{RequestID: request.RequestId}, request.GetFollowIntents().From)
+					source.addFollower(newFollower(wire.Requester{RequestID: request.RequestId}, request.GetFollowIntents()))
 				}
 				requests = nil
 				source.sendFrames(source.last.Timestamp, func(_ string, answer *wire.Message) { answers = append(answers, answer) })

@@ -34,12 +34,18 @@ type intentChunk struct {
 	last       kv.Stamp
 	intents    kv.PackedIntents
 	timestamps []kv.Timestamp
-	offsets    []int32 // in intents, parallel to timestamps
+	offsets    []int32     // in intents, parallel to timestamps
+	indexes    kv.IndexSet // that have an intent
 }
 
 type follower struct {
-	to   wire.Requester
-	from kv.Timestamp
+	to     wire.Requester
+	from   kv.Timestamp
+	unread kv.IndexSet
+}
+
+func newFollower(to wire.Requester, request *wire.FollowIntents) follower {
+	return follower{to, request.GetFrom(), kv.DecodeIndexSet(request.GetUnreadIndexes())}
 }
 
 // advance follows each issue of timestamps.
@@ -75,14 +81,19 @@ func (l *intentLog) append(spans kv.PackedSpans) {
 	chunk.timestamps, chunk.offsets = append(chunk.timestamps, l.last.Timestamp), append(chunk.offsets, int32(offset))
 	chunk.intents = chunk.intents.Append(l.last.Timestamp, spans)
 	l.byteCount += len(chunk.intents) - offset
+	for span := range spans.All() {
+		if slot, isFound := kv.FindIndexSlot(span); isFound {
+			chunk.indexes.Add(slot)
+		}
+	}
 }
 
-func (l *intentLog) addFollower(to wire.Requester, from kv.Timestamp) {
-	switch index := slices.IndexFunc(l.followers, func(old follower) bool { return old.to.Address == to.Address }); {
+func (l *intentLog) addFollower(f follower) {
+	switch index := slices.IndexFunc(l.followers, func(old follower) bool { return old.to.Address == f.to.Address }); {
 	case index < 0 && len(l.followers) < maxFollowerCount:
-		l.followers = append(l.followers, follower{to, from})
-	case index >= 0 && from >= l.followers[index].from: // a lower from is a delayed copy of an earlier request
-		l.followers[index] = follower{to, from}
+		l.followers = append(l.followers, f)
+	case index >= 0 && f.from >= l.followers[index].from: // a lower from is a delayed copy of an earlier request
+		l.followers[index] = f
 	}
 }
 
@@ -91,18 +102,42 @@ func (l *intentLog) sendFrames(fence kv.Timestamp, send func(address string, mes
 		if f.from >= l.last.Timestamp {
 			return false
 		}
-		send(f.to.Address, &wire.Message{RequestId: f.to.RequestID, Body: &wire.Message_IntentFrame{IntentFrame: l.newFrame(f.from, fence)}})
+		send(f.to.Address, &wire.Message{RequestId: f.to.RequestID, Body: &wire.Message_IntentFrame{IntentFrame: l.newFrame(f, fence)}})
 		return true
 	})
 }
 
-// newFrame returns the intents that follow from, up to the end of their chunk.
-func (l *intentLog) newFrame(from, fence kv.Timestamp) *wire.IntentFrame {
-	from = max(from, l.floor)
+// newFrame returns the intents that follow the position of f, up to the end of their chunk.
+func (l *intentLog) newFrame(f follower, fence kv.Timestamp) *wire.IntentFrame {
+	from := max(f.from, l.floor)
 	chunk := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from })]
 	frame := &wire.IntentFrame{From: from, To: &wire.FencedStamp{Timestamp: chunk.last.Timestamp, CatalogVersion: chunk.last.CatalogVersion, Fence: fence}}
 	if index, _ := slices.BinarySearch(chunk.timestamps, from+1); index < len(chunk.offsets) {
 		frame.Intents = slices.Clip(chunk.intents[chunk.offsets[index]:])
 	}
+	if chunk.indexes.Overlaps(&f.unread) {
+		omitIndexes(frame, &f.unread)
+	}
 	return frame
+}
+
+// omitIndexes replaces the intents of frame by a copy without the spans of unread.
+func omitIndexes(frame *wire.IntentFrame, unread *kv.IndexSet) {
+	var omitted kv.IndexSet
+	var kept kv.PackedIntents
+	var keptSpans kv.PackedSpans
+	for timestamp, spans := range kv.PackedIntents(frame.Intents).All() {
+		keptSpans = keptSpans[:0]
+		for span := range spans.All() {
+			if slot, isFound := kv.FindIndexSlot(span); isFound && unread.Contains(slot) {
+				omitted.Add(slot)
+			} else {
+				keptSpans = keptSpans.Append(span)
+			}
+		}
+		if len(keptSpans) > 0 {
+			kept = kept.Append(timestamp, keptSpans)
+		}
+	}
+	frame.Intents, frame.OmittedIndexes = kept, omitted.Encode()
 }

@@ -17,7 +17,7 @@ func TestFollowerThatIsBehindGetsLargeFrames(t *testing.T) {
 	}
 	position, frameCount := kv.Timestamp(10), 0
 	for ; position < intentCount; frameCount++ {
-		frame := log.newFrame(position, 0)
+		frame := log.newFrame(follower{from: position}, 0)
 		require.Less(t, len(frame.Intents), maxChunkBytes+2*len(spans))
 		for timestamp := range kv.PackedIntents(frame.Intents).All() {
 			position++
@@ -26,4 +26,32 @@ func TestFollowerThatIsBehindGetsLargeFrames(t *testing.T) {
 		require.Equal(t, position, frame.To.Timestamp)
 	}
 	require.Equal(t, 3, frameCount)
+}
+
+func TestFrameOmitsOnlyTheSpansWithinUnreadIndexes(t *testing.T) {
+	newKey := func(slot byte) []byte { return []byte{kv.TablePrefix, slot, 7} }
+	unreadKey, unreadRange := kv.Span{Start: newKey(1)}, kv.Span{Start: newKey(2), End: kv.GetSuccessor(newKey(2))}
+	readKey, catalogKey, wideRange := kv.Span{Start: newKey(4)}, kv.Span{Start: []byte{kv.CatalogPrefix, 1}}, kv.Span{Start: newKey(3), End: newKey(4)}
+	log := &intentLog{maxBytes: defaultMaxIntentBytes}
+	for index, spans := range [][]kv.Span{{catalogKey, unreadKey, readKey}, {unreadRange}, {wideRange}} {
+		var packed kv.PackedSpans
+		for _, span := range spans {
+			packed = packed.Append(span)
+		}
+		log.advance(kv.Timestamp(index+1), 0)
+		log.append(packed)
+	}
+	var unread, expectedOmitted kv.IndexSet
+	for _, slot := range []byte{1, 2} {
+		expectedOmitted.Add(slot)
+	}
+	unread = expectedOmitted
+	unread.Add(3)
+
+	frame := log.newFrame(follower{unread: unread}, 0)
+	expected := kv.PackedIntents(nil).Append(1, kv.PackedSpans(nil).Append(catalogKey).Append(readKey)).Append(3, kv.PackedSpans(nil).Append(wideRange))
+	require.Equal(t, []byte(expected), frame.Intents)
+	require.Equal(t, expectedOmitted.Encode(), frame.OmittedIndexes)
+	require.EqualValues(t, 3, frame.To.Timestamp)
+	require.Empty(t, log.newFrame(follower{from: 2, unread: unread}, 0).OmittedIndexes)
 }

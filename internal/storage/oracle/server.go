@@ -186,7 +186,7 @@ func (s *Server) ReceiveFollow(to wire.Requester, request *wire.FollowIntents) {
 	if s.issuer == nil {
 		s.sendAnswer(to, s.newAnswer())
 	} else {
-		s.issuer.intents.addFollower(to, request.GetFrom())
+		s.issuer.intents.addFollower(newFollower(to, request))
 	}
 }
 

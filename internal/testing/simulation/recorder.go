@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/testing/simulation/application"
 	"github.com/readset/readset/internal/testing/simulation/history"
 )
 
@@ -78,14 +79,36 @@ func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)
 	})
 }
 
-func (r *recordingStore) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
-	r.Store.SetSpanFilter(func(span kv.Span, stamp kv.Stamp) bool {
-		isSkipped := skip(span, stamp)
-		if isSkipped {
-			r.world.history.SkippedSpans = append(r.world.history.SkippedSpans, history.SkippedSpan{FeedName: r.name, Span: span, Timestamp: stamp.Timestamp})
+func (r *recordingStore) SetFeedFilter(filter kv.FeedFilter) {
+	r.Store.SetFeedFilter(&recordingFilter{FeedFilter: filter, store: r})
+}
+
+type recordingFilter struct {
+	kv.FeedFilter
+	store *recordingStore
+}
+
+func (f *recordingFilter) record(span kv.Span, first, last kv.Timestamp) {
+	h := &f.store.world.history
+	h.SkippedSpans = append(h.SkippedSpans, history.SkippedSpan{FeedName: f.store.name, Span: span, First: first, Last: last})
+}
+
+func (f *recordingFilter) SkipSpan(span kv.Span, stamp kv.Stamp) bool {
+	isSkipped := f.FeedFilter.SkipSpan(span, stamp)
+	if isSkipped {
+		f.record(span, stamp.Timestamp, stamp.Timestamp)
+	}
+	return isSkipped
+}
+
+func (f *recordingFilter) SkipIndexes(indexes kv.IndexSet, stamp kv.Stamp) bool {
+	isSkipped := f.FeedFilter.SkipIndexes(indexes, stamp)
+	for table := range application.TableCount {
+		if span := application.GetTableSpan(table); isSkipped && indexes.Contains(span.Start[1]) {
+			f.record(span, 0, stamp.Timestamp)
 		}
-		return isSkipped
-	})
+	}
+	return isSkipped
 }
 
 // groupLog finds the mutations that committed together, also if their server never learned so.

@@ -21,7 +21,6 @@ type feed struct {
 	deliveries      []delivery
 	isPaused        bool
 	isDelivering    bool
-	skipSpan        func(kv.Span, kv.Stamp) bool // may be nil
 }
 
 type stall struct {
@@ -89,19 +88,8 @@ func (s *Store) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	s.startDelivery()
 }
 
-// SetSpanFilter implements kv.Store.
-func (s *Store) SetSpanFilter(skip func(kv.Span, kv.Stamp) bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.feed.skipSpan = skip
-}
-
-// SkipSpan asks the filter of SetSpanFilter, which the Store itself never does.
-func (s *Store) SkipSpan(span kv.Span, stamp kv.Stamp) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.feed.skipSpan(span, stamp)
-}
+// SetFeedFilter implements kv.Store. The Store skips nothing.
+func (*Store) SetFeedFilter(kv.FeedFilter) {}
 
 func (s *Store) fetchValue(requester *observer, intent kv.Intent) {
 	s.mutex.Lock()

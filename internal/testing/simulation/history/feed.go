@@ -28,7 +28,6 @@ func (h *History) checkFeeds(m *model) error {
 	}
 	for _, feed := range h.Feeds {
 		checker := feedChecker{history: h, model: m, feed: feed, groups: groups, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
-		checker.addSkippedSpans()
 		for _, update := range feed.Updates {
 			if err := checker.checkUpdate(update); err != nil {
 				return err
@@ -38,21 +37,11 @@ func (h *History) checkFeeds(m *model) error {
 	return nil
 }
 
-// SkippedSpan is a part of a large transaction that a server has chosen not to get.
+// SkippedSpan has commits from First to Last that a server has chosen not to get.
 type SkippedSpan struct {
-	FeedName  string
-	Span      kv.Span
-	Timestamp kv.Timestamp
-}
-
-func (c *feedChecker) addSkippedSpans() {
-	for _, skipped := range c.history.SkippedSpans {
-		for _, key := range c.model.keys {
-			if skipped.FeedName == c.feed.Name && skipped.Span.Contains(key) {
-				c.delivered[feedEvent{string(key), skipped.Timestamp}] = true
-			}
-		}
-	}
+	FeedName    string
+	Span        kv.Span
+	First, Last kv.Timestamp
 }
 
 type feedChecker struct {
@@ -127,10 +116,13 @@ func (c *feedChecker) checkEvents(update FeedUpdate) error {
 	return nil
 }
 
-// isDelivered reports whether an event stands for the write of key at timestamp.
+// isDelivered reports whether an event stands for the write of key at timestamp, or the server has skipped it.
 func (c *feedChecker) isDelivered(key []byte, timestamp kv.Timestamp) bool {
 	for first, last := c.getEventRange(timestamp); first <= last; first++ {
-		if c.delivered[feedEvent{string(key), first}] {
+		isSkipped := func(skipped SkippedSpan) bool {
+			return skipped.First <= first && first <= skipped.Last && skipped.FeedName == c.feed.Name && skipped.Span.Contains(key)
+		}
+		if c.delivered[feedEvent{string(key), first}] || slices.ContainsFunc(c.history.SkippedSpans, isSkipped) {
 			return true
 		}
 	}
