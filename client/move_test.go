@@ -256,7 +256,7 @@ func TestPausedClientHasNoSocketAndSendsItsRequestsOnceItResumes(t *testing.T) {
 		m.client.Resume()
 		m.client.Resume()
 		m.advanceTime(time.Millisecond)
-		require.Equal(t, "subscribe subscribe mutation", m.listRequestTypes(testURLs[0]))
+		require.Equal(t, "subscribe mutation subscribe", m.listRequestTypes(testURLs[0]))
 		require.Equal(t, 2, first.dialCount)
 		m.client.Pause()
 	})

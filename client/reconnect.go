@@ -134,11 +134,11 @@ func (c *Client) attachConnection(current *connection, token string) {
 	if token != "" {
 		current.authenticate(token)
 	}
+	for _, id := range slices.Sorted(maps.Keys(c.requests)) { // a caller waits for each, so they go first
+		c.sendRequest(c.requests[id])
+	}
 	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		c.subscriptions[id].sendSubscribe()
-	}
-	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
-		c.sendRequest(c.requests[id])
 	}
 }
 

@@ -91,3 +91,6 @@ func Receive(descriptor int, buffer []byte) (int, error) {
 
 // CountUnacknowledged returns 0, since these systems have no common call for it.
 func CountUnacknowledged(int) int { return 0 }
+
+// UseLinearTimeouts does nothing, since only Linux has them.
+func UseLinearTimeouts(int) {}

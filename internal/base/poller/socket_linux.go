@@ -25,3 +25,8 @@ func transfer(call uintptr, descriptor int, data []byte, flags uintptr) (int, er
 	}
 	return int(count), nil
 }
+
+// UseLinearTimeouts keeps the retransmission timeout of a TCP socket from doubling while it has few packets in flight.
+func UseLinearTimeouts(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1) // fails only for a connection that has ended
+}

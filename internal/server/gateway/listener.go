@@ -107,7 +107,7 @@ func (l *socketListener) Accept() (net.Conn, error) {
 		<-l.semaphore
 		return nil, err
 	}
-	limitUnsentBytes(conn)
+	setSocketOptions(conn)
 	return &socket{Conn: conn, semaphore: l.semaphore}, nil
 }
 

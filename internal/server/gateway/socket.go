@@ -58,11 +58,12 @@ func getSocket(stream net.Conn) *socket {
 // default it takes megabytes.
 const maxUnsentBytes = 32 << 10
 
-// limitUnsentBytes fails only for a connection that has ended, which its first read reports.
-func limitUnsentBytes(conn net.Conn) {
+// setSocketOptions fails only for a connection that has ended, which its first read reports.
+func setSocketOptions(conn net.Conn) {
 	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			poller.UseLinearTimeouts(int(descriptor)) // a phone would take two losses in a row for a silent server
 		})
 	}
 }

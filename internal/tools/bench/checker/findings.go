@@ -98,6 +98,8 @@ type Statistics struct {
 	UnannouncedDelayCount int64
 	// Resume runs from a server's failure to a subscription's first label on a new socket.
 	Resume Distribution
+	// Departure and Resubscription are its parts before and after the loss of the socket. The first includes the dial, unless the socket broke.
+	Departure, Resubscription Distribution
 	// Failback runs from leaving a working server to that label.
 	Failback Distribution
 	// FirstResult runs from opening a subscription to its first label.
@@ -143,6 +145,8 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.UnaffectedPushDelay.Merge(other.UnaffectedPushDelay)
 	s.UnannouncedDelayCount += other.UnannouncedDelayCount
 	s.Resume.Merge(other.Resume)
+	s.Departure.Merge(other.Departure)
+	s.Resubscription.Merge(other.Resubscription)
 	s.Failback.Merge(other.Failback)
 	s.FirstResult.Merge(other.FirstResult)
 	s.GeneratorLag.Merge(other.GeneratorLag)

@@ -137,7 +137,10 @@ func (c *checker) measureSubscription(subscription *history.Subscription) {
 				statistics.Failback.Record(getElapsed(lostAt, receivedAt))
 				return
 			}
-			statistics.Resume.Record(getElapsed(cmp.Or(c.Windows[index].ServerFailureTime, lostAt), receivedAt))
+			failedAt := cmp.Or(c.Windows[index].ServerFailureTime, lostAt)
+			statistics.Resume.Record(getElapsed(failedAt, receivedAt))
+			statistics.Departure.Record(max(0, lostAt-failedAt))
+			statistics.Resubscription.Record(getElapsed(lostAt, receivedAt))
 		})
 	}
 }

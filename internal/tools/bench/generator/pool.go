@@ -191,6 +191,7 @@ func (p *Pool) ReadTotals(ctx context.Context) (sum Totals, err error) {
 		sum.ReceivedBytes += totals.ReceivedBytes
 		sum.ChangedResults += totals.ChangedResults
 		sum.Retries += totals.Retries
+		sum.Dials += totals.Dials
 		sum.SocketLosses += totals.SocketLosses
 		sum.PendingMutations += totals.PendingMutations
 		sum.CPUTime += totals.CPUTime

@@ -75,7 +75,7 @@ type Load struct {
 // Totals are a worker's counts since its start.
 type Totals struct {
 	ReceivedBytes, ChangedResults, Retries int64
-	SocketLosses                           int64
+	Dials, SocketLosses                    int64
 	PendingMutations                       int64 // at present
 	CPUTime                                time.Duration
 }
@@ -347,7 +347,7 @@ func (w *Worker) ReadTotals(_ None, totals *Totals) error {
 	}
 	*totals = Totals{
 		ReceivedBytes: w.counters.ReceivedBytes.Load(), ChangedResults: w.counters.ChangedResults.Load(),
-		Retries: w.counters.Retries.Load(), SocketLosses: w.socketLossCount.Load(), PendingMutations: w.pendingCount.Load(),
+		Retries: w.counters.Retries.Load(), Dials: w.counters.Dials.Load(), SocketLosses: w.socketLossCount.Load(), PendingMutations: w.pendingCount.Load(),
 		CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 	}
 	return nil

@@ -82,7 +82,11 @@ type FaultReport struct {
 	// Failback runs from a client's return to its preferred server to the first label there.
 	Failback Latency `json:"failback"`
 	// Resume runs from a server's failure, or else from the loss of each socket, to the first label on a new socket.
-	Resume                  Latency `json:"resume"`
+	Resume Latency `json:"resume"`
+	// Departure and Resubscription are its parts before and after the loss of the socket.
+	Departure               Latency `json:"departure"`
+	Resubscription          Latency `json:"resubscription"`
+	DialCount               int64   `json:"dialCount"`
 	RefusalCount            int64   `json:"refusalCount"`
 	ReconnectCount          int64   `json:"reconnectCount"`
 	ReconnectsPerClientHour float64 `json:"reconnectsPerClientHour"` // 0 but for slow clients
@@ -279,6 +283,8 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.startTime.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
 		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
 		Resume: summarize(statistics.Resume), Failback: summarize(statistics.Failback),
+		Departure: summarize(statistics.Departure), Resubscription: summarize(statistics.Resubscription),
+		DialCount:      i.whole.end.totals.Dials - i.whole.start.totals.Dials,
 		RefusalCount:   i.whole.end.totals.Retries - i.whole.start.totals.Retries,
 		ReconnectCount: i.whole.end.totals.SocketLosses - i.whole.start.totals.SocketLosses,
 		GeneratorLag:   Milliseconds(statistics.GeneratorLag.Max),
@@ -332,6 +338,14 @@ func (r *ChaosReport) WriteText(output io.Writer) {
 		for _, fault := range r.Faults {
 			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
 				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.ReconnectCount, fault.RecoverySeconds, fault.GeneratorLag, fault.Detail)
+		}
+	})
+	printLine(output, "")
+	writeTable(output, "times in ms\tdeparture p50\tp99\tresubscription p50\tp99\tdials\t", func(table io.Writer) {
+		for _, fault := range r.Faults {
+			if fault.Resume.Count > 0 {
+				printLine(table, "%s\t%s\t%s\t%s\t%s\t%d\t", fault.Name, fault.Departure.P50, fault.Departure.P99, fault.Resubscription.P50, fault.Resubscription.P99, fault.DialCount)
+			}
 		}
 	})
 	if len(r.Faults) == 1 {

@@ -19,11 +19,13 @@ var ClientHosts = netip.MustParsePrefix("127.255.0.0/24")
 type Counters struct {
 	ReceivedBytes  atomic.Int64
 	ChangedResults atomic.Int64 // labels that came with a new value
+	Dials          atomic.Int64
 	Retries        atomic.Int64 // attempts of mutations that failed with a retryable error
 }
 
 // Dial opens a connection whose reads count in ReceivedBytes.
 func (c *Counters) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	c.Dials.Add(1)
 	socket, err := newDialer(address).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
