@@ -48,6 +48,10 @@ type Options struct {
 	// MaxStaleness is the age of a missing commit from which a result is stale, from 1 s to 1 h. Zero means 2 s. A larger value
 	// needs fewer heartbeats, and makes the Client wait longer for a silent server.
 	MaxStaleness time.Duration
+	// UsesCompression has servers compress messages above 8 KiB, and lets replies overtake them: at 1 Mbit/s, a result of 1 MB
+	// takes 1.5 s instead of 8.7 s. It is off since it costs a server 3 ms for each MB, which a fast link does not repay. Turn it on
+	// for large results on links below about 100 Mbit/s. See journal/large-downloads.md.
+	UsesCompression bool
 	// GetToken returns the caller's JWT, or "" for an anonymous caller. It is called before each
 	// connection and before the token expires. A call that fails, panics or takes over 10 s is
 	// repeated later; the Client never falls back to an anonymous identity.

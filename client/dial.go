@@ -26,7 +26,7 @@ type dialedSocket struct {
 
 func (c *Client) dialServer(ctx context.Context, target server) (*dialedSocket, error) {
 	dialer := ws.Dialer{TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
-	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL(c.options.MaxStaleness))
+	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL(&c.options))
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/readset/readset/internal/protocol"
 )
@@ -27,9 +26,12 @@ func (s server) parseURL() *url.URL {
 	return parsed
 }
 
-func (s server) getSyncURL(maxStaleness time.Duration) string {
+func (s server) getSyncURL(options *Options) string {
 	parsed := s.parseURL()
-	parsed.RawQuery = fmt.Sprintf("%s=%d", protocol.MaxStalenessParameter, maxStaleness.Milliseconds())
+	parsed.RawQuery = fmt.Sprintf("%s=%d", protocol.MaxStalenessParameter, options.MaxStaleness.Milliseconds())
+	if options.UsesCompression {
+		parsed.RawQuery += "&" + protocol.PartsQuery
+	}
 	parsed.Scheme = strings.Replace(parsed.Scheme, "http", "ws", 1)
 	return parsed.JoinPath(protocol.SyncPath).String()
 }

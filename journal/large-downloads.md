@@ -31,4 +31,4 @@ A client subscribed to 9,000 rows through a proxy that passed 1 Mbit/s, and sent
 | Only queued responses pass | Chosen. They could already pass updates that were not yet encoded |
 
 A reply still waits for the bytes in flight, 32 KiB in the kernel and one part. Other subscriptions wait for the whole download, and are stale meanwhile.
-The Go client asks for neither feature.
+The Go client asks for both with `UsesCompression`. That is off by default, since most Go clients are services on fast links, where the CPU is the larger cost.

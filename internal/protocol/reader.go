@@ -44,6 +44,8 @@ type LineReader struct {
 	MaxMessageBytes int64
 
 	isFragmented bool
+	isPart       bool   // the current message is a binary one from a server
+	parts        []byte // the text of those since the last text message
 	fragments    []byte // the payloads of the complete frames of an incomplete message
 	partialFrame []byte
 
@@ -53,7 +55,9 @@ type LineReader struct {
 }
 
 // GetBufferedBytes returns how much of an incomplete message r holds.
-func (r *LineReader) GetBufferedBytes() int { return len(r.fragments) + len(r.partialFrame) }
+func (r *LineReader) GetBufferedBytes() int {
+	return len(r.parts) + len(r.fragments) + len(r.partialFrame)
+}
 
 // ReadOnce makes one read from source, and passes the messages that it completes to handler. buffer is
 // scratch space. After an error of source the caller may try again; any other error is final.
@@ -77,7 +81,7 @@ func (r *LineReader) ReadOnce(source io.Reader, buffer []byte, handler LineHandl
 		r.partialFrame = bytes.Clone(rest)
 	}
 	if err != nil {
-		r.fragments = nil
+		r.parts, r.fragments = nil, nil
 		return byteCount, err
 	}
 	return byteCount, readError
@@ -117,13 +121,13 @@ func (r *LineReader) decodeHeader(data []byte) (header ws.Header, rest []byte, e
 	if err == nil {
 		err = ws.CheckHeader(header, state)
 	}
-	if err == nil && !header.OpCode.IsControl() && header.Length > r.MaxMessageBytes-int64(len(r.fragments)) {
+	if err == nil && !header.OpCode.IsControl() && header.Length > r.MaxMessageBytes-int64(len(r.parts)+len(r.fragments)) {
 		err = ErrMessageTooLarge
 	}
 	return header, rest, err
 }
 
-func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineHandler) error {
+func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineHandler) (err error) {
 	switch header.OpCode {
 	case ws.OpClose:
 		return parseClosePayload(payload)
@@ -133,6 +137,8 @@ func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineH
 	case ws.OpPong:
 		handler.HandlePong()
 		return nil
+	case ws.OpText, ws.OpBinary:
+		r.isPart = header.OpCode == ws.OpBinary && r.Side.ClientSide()
 	}
 	if r.isFragmented || !header.Fin {
 		payload = append(r.fragments, payload...)
@@ -140,6 +146,15 @@ func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineH
 	if r.isFragmented, r.fragments = !header.Fin, nil; r.isFragmented {
 		r.fragments = payload
 		return nil
+	}
+	switch {
+	case r.isPart:
+		r.parts, err = appendPart(r.parts, payload)
+		return err
+	case r.Side.ClientSide() && bytes.HasPrefix(payload, []byte{OvertakingMarker}):
+		payload = payload[1:]
+	case len(r.parts) > 0:
+		payload, r.parts = append(r.parts, payload...), nil
 	}
 	for line := range bytes.Lines(payload) {
 		if line = bytes.TrimSpace(line); len(line) > 0 {

@@ -172,14 +172,14 @@ func BenchmarkClosedLoop(b *testing.B) {
 
 func BenchmarkDeflatePart(b *testing.B) {
 	var text []byte
-	for random := rand.New(rand.NewPCG(1, 1)); len(text) < maxDeflatedBytes; {
+	for random := rand.New(rand.NewPCG(1, 1)); len(text) < protocol.MaxDeflatedBytes; {
 		text = fmt.Appendf(text, `{"id":"%03d-L%06d","state":"open","rate":%d,"shipper":"Shipper %d","latitude":%.5f,"longitude":%.5f,"pickupAt":%d},`,
 			random.IntN(100), random.IntN(1e6), random.IntN(5000), random.IntN(200), 50*random.Float64(), -100*random.Float64(), 18e11+random.IntN(1e8))
 	}
-	b.SetBytes(maxDeflatedBytes)
+	b.SetBytes(protocol.MaxDeflatedBytes)
 	var deflated []byte
 	for b.Loop() {
-		deflated = appendDeflated(deflated[:0], text[:maxDeflatedBytes])
+		deflated = appendDeflated(deflated[:0], text[:protocol.MaxDeflatedBytes])
 	}
-	b.ReportMetric(float64(len(deflated))/maxDeflatedBytes, "size-ratio")
+	b.ReportMetric(float64(len(deflated))/protocol.MaxDeflatedBytes, "size-ratio")
 }

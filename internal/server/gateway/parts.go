@@ -9,18 +9,14 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/klauspost/compress/flate"
+
+	"github.com/readset/readset/internal/protocol"
 )
 
 // "Large messages" in docs/protocol.md specifies what this file writes. See journal/large-downloads.md.
 
-const (
-	// maxPartBytes arrive within a client's silence timeout on a link of 6 kB/s.
-	maxPartBytes = 8 << 10
-	// maxDeflatedBytes of a message become one part if they shrink to maxPartBytes.
-	maxDeflatedBytes = 2 * maxPartBytes
-	// JSON text contains neither marker. One starts a compressed part, and the other a message between the parts of another.
-	deflateMarker, overtakingMarker = 0x01, 0x1e
-)
+// maxPartBytes arrive within a client's silence timeout on a link of 6 kB/s. Twice as many become one part if they shrink to that.
+const maxPartBytes = protocol.MaxDeflatedBytes / 2
 
 // byteOrderMark must not start the last part, since the WebSocket of Node.js removes it from a text message.
 var byteOrderMark = []byte("\uFEFF")
@@ -79,9 +75,9 @@ func (c *connection) writePart(buffer []byte) (rest []byte, err error) {
 	end := findPartEnd(buffer, maxPartBytes)
 	frame := buffer[:end]
 	if c.acceptsDeflate {
-		deflated, deflatedEnd := newMessageBuffer(), findPartEnd(buffer, maxDeflatedBytes)
+		deflated, deflatedEnd := newMessageBuffer(), findPartEnd(buffer, protocol.MaxDeflatedBytes)
 		defer putBuffer(deflated)
-		*deflated = appendDeflated(append(*deflated, deflateMarker), buffer[maxHeaderBytes:deflatedEnd])
+		*deflated = appendDeflated(append(*deflated, protocol.DeflateMarker), buffer[maxHeaderBytes:deflatedEnd])
 		if 2*(len(*deflated)-maxHeaderBytes) <= deflatedEnd-maxHeaderBytes {
 			frame, end = *deflated, deflatedEnd
 		}
@@ -134,7 +130,7 @@ func (c *connection) continueDownload() (err error) {
 	if canOvertake {
 		lines := c.takeLines()
 		defer putBuffer(lines)
-		*lines, c.hasLargeOrderedReply = slices.Insert(*lines, maxHeaderBytes, overtakingMarker), false
+		*lines, c.hasLargeOrderedReply = slices.Insert(*lines, maxHeaderBytes, protocol.OvertakingMarker), false
 		err = c.writeFrame(*lines, ws.OpText)
 	}
 	if len(c.controlFrames) > 0 && err == nil {

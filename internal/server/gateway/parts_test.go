@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/protocol"
 )
 
@@ -91,13 +92,13 @@ func receiveWithOvertaking(t *testing.T, socket *rawSocket, lineCount int) (line
 		switch {
 		case opCode == ws.OpBinary:
 			require.LessOrEqual(t, len(message), maxPartBytes)
-			if message[0] == deflateMarker {
+			if message[0] == protocol.DeflateMarker {
 				message, err = io.ReadAll(flate.NewReader(bytes.NewReader(message[1:])))
 				require.NoError(t, err)
 			}
 			require.True(t, utf8.Valid(message))
 			parts, message = append(parts, message...), nil
-		case message[0] == overtakingMarker:
+		case message[0] == protocol.OvertakingMarker:
 			message = message[1:]
 		default:
 			parts, message = nil, append(parts, message...)
@@ -182,4 +183,18 @@ func TestLargeReplyOfASequenceIsNoDownload(t *testing.T) {
 		require.Equal(t, isOrdered, c.download == nil)
 		require.Equal(t, !isOrdered, string((*rest)[maxHeaderBytes:]) == "small\n")
 	}
+}
+
+func TestGoClientReadsCompressedPartsAndRepliesThatOvertake(t *testing.T) {
+	t.Parallel()
+	s := startServer(t, newStore())
+	repetitive := strings.Repeat("a😀é", 100_000)
+	value := `"` + repetitive + makeRandomText(100_000) + `"`
+	s.write("large", value)
+	connected := newClient(t, client.Options{URLs: []string{s.url}, MaxStaleness: time.Hour, UsesCompression: true})
+	log := subscribe(t, connected, "keys:get", "large")
+	_, err := connected.Query(t.Context(), "keys:get", keyArguments{"small"})
+	require.NoError(t, err)
+	log.waitForValue(value)
+	require.Less(t, int(testutil.ToFloat64(s.metrics.writtenBytes)), len(repetitive)/2)
 }
