@@ -74,7 +74,7 @@ type Options struct {
 type Client struct {
 	options         Options
 	servers         *serverList
-	roundTrip       atomic.Int64 // a time.Duration: the delay of the last heartbeat, up to hedgeDelay
+	roundTrip       atomic.Int64 // a time.Duration; see recordRoundTrip
 	lifetime        context.Context
 	cancel          context.CancelFunc
 	actionTransport *http.Transport

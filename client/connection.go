@@ -31,11 +31,13 @@ type connection struct {
 	client               *Client
 	socket               net.Conn
 	server               server
+	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc
 	unread               []byte          // of dialedSocket.received; only the reader uses it
 	lastPingTime         time.Time       // only the reader uses it
 	moveRace             context.Context // ends when the next move may start a race; only the reader uses it
+	raceEnd              <-chan struct{} // of a race for a successor that outlasts the connection, or nil; only the reader uses it
 	maxTargetDelayMillis atomic.Int64    // of the last move line
 	isRefreshing         atomic.Bool
 

@@ -87,7 +87,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 	var nextStep <-chan time.Time
 	stepIndex, isExtended := 0, false
 	startStep := func() {
-		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), time.Duration(c.roundTrip.Load()))
+		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), c.getRoundTrip())
 		for range dialCount {
 			dialNext()
 		}

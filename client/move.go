@@ -8,13 +8,9 @@ import (
 	"time"
 )
 
-const (
-	// A client that is not on its first server dials it after a delay in this range, and returns once it has
-	// room. A restarted server would otherwise stay idle, and the next failure would move most clients.
-	minFailbackDelay, maxFailbackDelay = 10 * time.Second, 70 * time.Second
-	// maxRoomDelay is the highest delay of a server that has room.
-	maxRoomDelay = 200 * time.Millisecond
-)
+// A client that is not on its first server dials it after a seventh to all of maxFailbackDelay, and returns once it has room.
+// A restarted server would otherwise stay idle, and the next failure would move most clients.
+const maxFailbackDelay = 70 * time.Second
 
 // ErrFailback is the cause that Options.OnConnectionChange gets when the Client leaves a working server for
 // the one that it prefers.
@@ -26,7 +22,7 @@ var ErrMoved = errors.New("the client is moving to a better server, as its own h
 var errNoBetterServer = errors.New("no other server is better")
 
 func hasRoom(dialed *dialedSocket) bool {
-	return !dialed.hello.IsAvoided && dialed.hello.DelayMillis <= maxRoomDelay.Milliseconds()
+	return !dialed.hello.IsAvoided && dialed.hello.DelayMillis == 0
 }
 
 // scheduleFailback does nothing on the first server, or if a failback is scheduled.
@@ -36,7 +32,7 @@ func (c *connection) scheduleFailback() {
 	if c.closeCause != nil || c.failbackTimer != nil || c.server.name == c.client.servers.getFirst().name {
 		return
 	}
-	c.failbackTimer = time.AfterFunc(minFailbackDelay+rand.N(maxFailbackDelay-minFailbackDelay), func() {
+	c.failbackTimer = time.AfterFunc(maxFailbackDelay-rand.N(maxFailbackDelay*6/7), func() {
 		if first := c.client.servers.getFirst(); first.name != c.server.name {
 			c.tryMove(dialRace{isAcceptable: hasRoom}, []server{first}, ErrFailback, hedgeDelay)
 		}

@@ -32,7 +32,7 @@ func TestClientReturnsToItsFirstServerOnceThatHasRoom(t *testing.T) {
 			func() {},
 			func() { first.isDown, first.hello.IsAvoided = false, true },
 			func() { first.hello.IsAvoided, first.hello.DelayMillis = false, 201 },
-			func() { first.hello.DelayMillis = 200; isTokenFailing.Store(true) },
+			func() { first.hello.DelayMillis = 0; isTokenFailing.Store(true) },
 		} {
 			obstacle()
 			m.advanceTime(3 * maxFailbackDelay)
@@ -125,7 +125,7 @@ func (m *mockCluster) connectPastFirstServer() {
 	first := m.servers[testURLs[0]]
 	first.isDown = true
 	m.connect(Options{URLs: testURLs})
-	m.advanceTime(stableConnectionAge)
+	m.advanceTime(maxBackoff)
 	require.Equal(m.t, testURLs[1], m.currentURL)
 	first.isDown = false
 }

@@ -14,9 +14,8 @@ import (
 
 const (
 	minBackoff = 50 * time.Millisecond
+	// A connection that outlasts maxBackoff restarts the backoff.
 	maxBackoff = 3 * time.Second
-	// stableConnectionAge is the age from which a lost connection restarts the backoff.
-	stableConnectionAge = 5 * time.Second
 )
 
 func getMaxBackoff(failureCount int) time.Duration {
@@ -43,24 +42,27 @@ func (c *Client) maintainConnection() {
 		dialed, token, err := c.prepareConnection(ctx, successor, race)
 		successor = nil
 		reported := race.listCandidates()[0]
+		var closed *connection
 		if err == nil {
 			startTime := time.Now()
-			closed := c.runConnection(ctx, dialed, token)
-			last, reported, successor, targetURLs, err = dialed.server, dialed.server, closed.successor, closed.targetURLs, closed.closeCause
-			if time.Since(startTime) >= stableConnectionAge {
+			closed = c.runConnection(ctx, dialed, token)
+			last, reported, targetURLs, err = dialed.server, dialed.server, closed.targetURLs, closed.closeCause
+			if time.Since(startTime) >= maxBackoff {
 				failureCount = 0
 			}
-		}
-		if c.lifetime.Err() != nil {
-			break
 		}
 		if ctx.Err() != nil {
 			err = ErrPaused
 		}
-		c.mutex.Lock()
-		c.connectionError = err
-		c.mutex.Unlock()
-		c.reportConnectionChange(reported.url, err)
+		if c.lifetime.Err() == nil {
+			c.mutex.Lock()
+			c.connectionError = err
+			c.mutex.Unlock()
+			c.reportConnectionChange(reported.url, err)
+		}
+		if closed != nil {
+			successor = closed.waitForSuccessor()
+		}
 		if successor == nil {
 			select {
 			case <-time.After(getBackoff(failureCount)):
@@ -108,10 +110,21 @@ func (c *Client) prepareConnection(ctx context.Context, successor *dialedSocket,
 	return dialed, token, err
 }
 
-// runConnection serves one connection, and returns it once it is closed and no longer changes.
+// waitForSuccessor returns nil if a closed connection has none. Its dials may be waiting in the queue of a busy server, and new
+// ones would start at the end of that queue.
+func (c *connection) waitForSuccessor() *dialedSocket {
+	if c.raceEnd != nil {
+		<-c.raceEnd
+	}
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return c.successor
+}
+
+// runConnection serves one connection, and returns it once it is closed.
 func (c *Client) runConnection(ctx context.Context, dialed *dialedSocket, token string) *connection {
 	current := &connection{
-		client: c, socket: dialed.socket, server: dialed.server, unread: dialed.received, lastPingTime: time.Now(),
+		client: c, activity: ctx, socket: dialed.socket, server: dialed.server, unread: dialed.received, lastPingTime: time.Now(),
 		isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()},
 	}
 	current.lifetime, current.cancel = context.WithCancel(ctx)

@@ -38,18 +38,30 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 		return count, err
 	}
 	c.sendPing()
-	silence, endSilence := context.WithCancel(c.lifetime)
-	defer endSilence()
-	isPingOverdue := make(chan struct{})
-	go c.leaveSilentServer(silence, isPingOverdue)
-	if !isSilentFor(hedgeDelay + repairRoundTripCount*time.Duration(c.client.roundTrip.Load())) {
+	// A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy path, most
+	// silences end before then.
+	pingTimeout := hedgeDelay + repairRoundTripCount*c.client.getRoundTrip()
+	raceTime := min(pingTimeout, 3*hedgeDelay)
+	if pingTimeout > raceTime && !isSilentFor(pingTimeout-raceTime) {
 		return count, err
 	}
-	close(isPingOverdue)
-	if !isSilentFor(maxStaleness) {
-		return count, err
+	silence, endSilence := context.WithCancel(c.activity)
+	isPingOverdue, raceEnd := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(raceEnd)
+		defer endSilence()
+		c.leaveSilentServer(silence, isPingOverdue)
+	}()
+	if isSilentFor(raceTime) {
+		if close(isPingOverdue); isSilentFor(maxStaleness) {
+			c.raceEnd = raceEnd
+			return 0, errSilent
+		}
 	}
-	return 0, errSilent
+	c.client.mutex.Lock() // no successor is adopted after this
+	defer c.client.mutex.Unlock()
+	endSilence()
+	return count, err
 }
 
 // leaveSilentServer replaces the connection, unless silence ends first.
@@ -70,6 +82,19 @@ func (c *connection) leaveSilentServer(silence context.Context, isPingOverdue <-
 	case <-silence.Done():
 	}
 	c.adoptSuccessor(silence, successor, errSilent, 0)
+}
+
+// recordRoundTrip smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter.
+func (c *Client) recordRoundTrip(sample time.Duration, isFirst bool) {
+	sample = min(sample, 2*hedgeDelay)
+	if previous := time.Duration(c.roundTrip.Load()); !isFirst {
+		sample = previous + (sample-previous)/4
+	}
+	c.roundTrip.Store(int64(sample))
+}
+
+func (c *Client) getRoundTrip() time.Duration {
+	return min(time.Duration(c.roundTrip.Load()), hedgeDelay)
 }
 
 // sendPing sends a ping that is no part of the lease. Only the reader calls it.

@@ -129,6 +129,30 @@ func TestClientStaysIfItsServerAnswersFirst(t *testing.T) {
 	}
 }
 
+func TestDialsOfASilenceOutlastItsConnection(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:2]})
+		m.subscribeWithResult()
+		m.silenceServers(testURLs[:1])
+		m.servers[testURLs[1]].handshakeDelay = 4 * time.Second
+		m.advanceTime(5100 * time.Millisecond)
+		require.Equal(m.t, []error{errSilent}, m.disconnects)
+		require.Equal(m.t, testURLs[1], m.currentURL)
+		require.Equal(m.t, quickStepCount/2, m.servers[testURLs[1]].dialCount)
+	})
+}
+
+func TestShortSilenceOnASlowPathCostsNoDial(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = 200 * time.Millisecond
+		m.connect(Options{URLs: testURLs})
+		m.servers[testURLs[0]].sendsHeartbeats = false
+		dialCount := m.servers[testURLs[1]].dialCount
+		m.advanceTime(time.Minute)
+		require.Equal(m.t, dialCount, m.servers[testURLs[1]].dialCount)
+	})
+}
+
 func TestClientDisconnectsIfNoServerAnswers(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs})

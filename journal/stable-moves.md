@@ -38,3 +38,4 @@ The last row lets a slow server shed clients 2 s after a failover of the oracle,
 At a utilization of 0.97 the first stalls still cause 0.1 to 0.3 moves for each client, and in the model a server with 3% more clients never catches up: 22 to 60 s late, against 0.8.
 A slow server among 4 at 0.9 keeps most of its clients, since nobody can take them.
 Other seeds are worse than the table's: with 100 clients a server, one had 6.4 s with feed stalls at 0.8. The test's bounds were set from these runs.
+With failbacks after 20 to 60 s instead of 10 to 70 s, the test failed with 0.23 s for feed stalls at 0.6, so that range was left alone.

@@ -14,8 +14,10 @@ const (
 	PartsQuery = "parts=true&deflate=true&overtaking=true"
 	// MaxDeflatedBytes is the longest text of a compressed part.
 	MaxDeflatedBytes = 16 << 10
-	// JSON text contains neither marker. One starts a compressed part, and the other a message between the parts of another.
-	DeflateMarker, OvertakingMarker = 0x01, 0x1e
+	// DeflateMarker starts a compressed part. JSON text contains neither marker.
+	DeflateMarker = 0x01
+	// OvertakingMarker starts a message between the parts of another.
+	OvertakingMarker = 0x1e
 )
 
 // appendPart appends the text of a binary message from a server to parts.

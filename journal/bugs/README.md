@@ -193,6 +193,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A time with the offset +24:00 was stored](invalid-time-offset-breaks-queries.md)
 - [The clients of an isolated zone moved late, beside the backlog of the outage](isolated-zone-moves-late.md)
 - [A stalled Go client skipped the `Stale` update before a late value](stalled-client-skips-stale.md)
+- [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)
 - [A chain of iterators overflowed the Go stack](iterator-chain-crash.md)
 - [A job that was canceled during an unfinished restore ran](job-commands-during-restore.md)
 - [A standby took over the jobs after up to 3 s](job-takeover-late.md)

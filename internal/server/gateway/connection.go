@@ -115,7 +115,7 @@ func (c *connection) open(stream net.Conn) error {
 	c.queueResponse(&protocol.Response{
 		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.getHeartbeatInterval(&c.lease).Milliseconds(),
 		Homes:       c.takeHomeRules(),
-		DelayMillis: plan.Delay.Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
+		DelayMillis: plan.GetReportedDelay().Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()
 	g.registry.addConnection(c)

@@ -47,7 +47,7 @@ type Sample struct {
 
 // Plan is what a server does until its next Sample.
 type Plan struct {
-	// Delay and IsAvoided are what it tells new clients.
+	// IsAvoided and GetReportedDelay are what it tells new clients.
 	Delay     time.Duration
 	IsAvoided bool
 	// MoveCount clients are asked to move to a server whose delay is at most MaxTargetDelay, or if that is 0 to one with room.
@@ -58,6 +58,14 @@ type Plan struct {
 	StreamShare float64
 	// IsShedding means that the server is late, and that its clients are finding better servers.
 	IsShedding bool
+}
+
+// GetReportedDelay returns the delay of a hello, which is 0 if the server has spare capacity.
+func (p *Plan) GetReportedDelay() time.Duration {
+	if p.Delay <= maxSpareDelay {
+		return 0
+	}
+	return p.Delay
 }
 
 // Balancer decides which clients should leave one server. It does no I/O, and is safe for concurrent use.

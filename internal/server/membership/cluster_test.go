@@ -17,8 +17,6 @@ const (
 	resumeWork = 6.5
 	// maxBacklogSeconds bounds the backlog of a client, whose updates coalesce.
 	maxBacklogSeconds = 4
-	// maxRoomDelay is the clients' bound for a return to their first server.
-	maxRoomDelay = 200 * time.Millisecond
 )
 
 type modelClient struct {
@@ -148,7 +146,7 @@ func (c *modelCluster) moveClients(s *modelServer) {
 	s.plan.MoveCount = 0
 	for index := len(s.clients) - 1; index >= 0 && c.now%time.Second == 0; index-- {
 		if first := c.servers[s.clients[index].firstIndex]; first != s && c.now >= s.clients[index].failbackTime {
-			if s.clients[index].failbackTime = c.drawFailbackTime(); c.dial(first, maxRoomDelay) && !first.plan.IsAvoided {
+			if s.clients[index].failbackTime = c.drawFailbackTime(); c.dial(first, 0) && !first.plan.IsAvoided {
 				c.moveClient(s, index, first)
 			}
 		}
@@ -157,7 +155,7 @@ func (c *modelCluster) moveClients(s *modelServer) {
 
 func (c *modelCluster) dial(target *modelServer, maxDelay time.Duration) bool {
 	c.dialCount++
-	return c.now >= target.stallUntil && target.plan.Delay <= maxDelay
+	return c.now >= target.stallUntil && target.plan.GetReportedDelay() <= maxDelay
 }
 
 func (c *modelCluster) drawFailbackTime() time.Duration {

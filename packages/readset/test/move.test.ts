@@ -43,7 +43,7 @@ test("a client that has moved returns to its first server once that has room, an
     findFailbackTimer()!.arguments[0]();
     await expectUnusedSocket(first);
   }
-  hello.delayMs = 200;
+  hello.delayMs = 0;
   findFailbackTimer()!.arguments[0]();
   const request = await (await first.accept()).receive();
   assert.deepEqual([request.type, request.id], ["subscribe", id]);

@@ -43,6 +43,17 @@ test("a client stays while no server answers, and disconnects after 3.3 s", asyn
   assert.match(String(client.getConnectionState().error), /sent nothing/);
 });
 
+test("the dials of a silence outlast its connection", async () => {
+  const { simulation, client, counts } = await connectInSimulation(listUrls(2));
+  simulation.silentSocketCount = 1;
+  simulation.linkDelayMs = 3500;
+  await simulation.advanceTime(3400);
+  assert.match(String(client.getConnectionState().error), /sent nothing/);
+  const dialCount = simulation.dialedUrls.length;
+  await simulation.advanceTime(5500);
+  assert.deepEqual([counts.request, simulation.dialedUrls.length], [2, dialCount]);
+});
+
 test("known issue, expected to fail: after a silence, a client dials many servers that take 900 ms", async () => {
   const { simulation } = await connectInSimulation(listUrls(12));
   simulation.silentSocketCount = Infinity;

@@ -29,7 +29,8 @@ for (const { affinityKey, urls, order } of readVectors<OrderVector>("servers")) 
 type DialVector = { candidateCount: number; isUrgent: boolean; roundTripMs: number; steps: number[][] };
 for (const { candidateCount, isUrgent, roundTripMs, steps } of readVectors<DialVector>("dials")) {
   test(`the steps of a race among ${candidateCount} servers, with isUrgent ${isUrgent}`, () => {
-    const dialer = Object.assign(new Dialer(2000), { roundTripMs });
+    const dialer = new Dialer(2000);
+    dialer.recordRoundTrip(roundTripMs, true);
     const actual = steps.map((_, index) => dialer.getStep(index, candidateCount, isUrgent));
     assert.deepEqual(
       actual.map(({ dialCount, delayMs }) => [dialCount, delayMs]),

@@ -1,5 +1,6 @@
 const MIN_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 3000;
+/** A connection that outlasts this time restarts the backoff. */
+export const MAX_BACKOFF_MS = 3000;
 
 /** Returns `retryAfterMs` plus a random delay whose bound doubles with `failureCount`. */
 export function getBackoffMs(failureCount: number, retryAfterMs = 0): number {

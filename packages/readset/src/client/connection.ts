@@ -1,6 +1,6 @@
 import type { ActionTarget } from "./actions.js";
-import { getBackoffMs } from "./backoff.js";
-import { DIAL_TIMEOUT_MS, Dialer, HEDGE_DELAY_MS } from "./dial.js";
+import { getBackoffMs, MAX_BACKOFF_MS } from "./backoff.js";
+import { DIAL_TIMEOUT_MS, Dialer } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
 import { Lease, LeaseClock } from "./lease.js";
 import {
@@ -14,15 +14,10 @@ import {
 import type { Server, ServerList } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
 import { fetchToken, getIdentityKey, type GetToken } from "./token.js";
-import { Watchdog } from "./watchdog.js";
+import { Watchdog, type PendingRace } from "./watchdog.js";
 
-/** Losing a connection of this age restarts the backoff. */
-const STABLE_CONNECTION_MS = 5000;
-/** A client that is not on its first server dials it after a delay in this range, and returns once it has room. */
-const MIN_FAILBACK_DELAY_MS = 10_000;
+/** A client that is not on its first server dials it after a seventh to all of this time, to see if it has room. */
 const MAX_FAILBACK_DELAY_MS = 70_000;
-/** The highest delay of a server that has room. */
-const MAX_ROOM_DELAY_MS = 200;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
@@ -80,6 +75,8 @@ export class Connection {
   #attempt: Attempt | undefined;
   /** The open socket that ended the last attempt, until the next attempt takes it. */
   #successor: DialedSocket | undefined;
+  /** Outlasts the last attempt. Its dials may wait in the queue of a busy server, and new ones would start at its end. */
+  #pendingRace: PendingRace | undefined;
   #server: Server;
   /** The server of the last connection, which the next attempt dials last, and the servers that it has named. */
   #previous: { server: Server; targetUrls?: readonly string[] | undefined } | undefined;
@@ -181,6 +178,8 @@ export class Connection {
     this.#attempt = undefined;
     attempt?.lifetime.abort();
     attempt?.dialed?.close();
+    this.#pendingRace?.abort();
+    this.#pendingRace = undefined;
     this.#successor?.close();
     this.#successor = undefined;
   }
@@ -205,8 +204,10 @@ export class Connection {
     try {
       this.#listener.handleIdentity(getIdentityKey(attempt.token));
       if (this.#attempt !== attempt) return;
-      const successor = this.#successor?.isOpen ? this.#successor : undefined;
-      this.#successor = undefined;
+      const winner = this.#pendingRace ? await this.#pendingRace.winner : this.#successor;
+      if (this.#attempt !== attempt) return;
+      const successor = winner?.isOpen ? winner : undefined;
+      this.#successor = this.#pendingRace = undefined;
       const race = {
         listCandidates: () => this.#listCandidates(),
         isAcceptable: ({ server, hello }: DialedSocket) =>
@@ -309,7 +310,7 @@ export class Connection {
   #recordHeartbeat(attempt: Attempt, lease: Lease, line: HeartbeatLine): void {
     const [nowMs, previousExpiryMs] = [this.clock.readMs(), lease.expiryMs];
     const ping = lease.recordHeartbeat(nowMs, line);
-    this.#dialer.roundTripMs = Math.min(lease.roundTripMs, HEDGE_DELAY_MS);
+    this.#dialer.recordRoundTrip(lease.roundTripMs, previousExpiryMs === -Infinity);
     if (nowMs < previousExpiryMs && (line.timeMs ?? 0) >= lease.maxStalenessMs) this.#watchdog.recordTimelyRenewal();
     if (ping) attempt.dialed?.send(JSON.stringify(ping));
     if (nowMs >= previousExpiryMs || lease.expiryMs < previousExpiryMs) this.#checkLease(lease, true);
@@ -326,15 +327,13 @@ export class Connection {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
     clearTimeout(this.#timers.get("authentication"));
+    const createSilenceError = () => new Error(`${this.url} sent nothing, and did not answer a ping`);
     this.#watchdog.start({
       heartbeatIntervalMs: attempt.dialed!.hello.heartbeatIntervalMs,
       sendPing: () => this.send({ type: "ping" }),
       listCandidates: () => this.#servers.listCandidates(this.#server),
-      leaveServer: (successor) => {
-        const cause = new Error(`${this.url} sent nothing, and did not answer a ping`);
-        if (successor) this.#reconnect(cause, 0, successor);
-        else this.#failOver(attempt, cause);
-      },
+      leaveServer: (successor) => this.#reconnect(createSilenceError(), 0, successor),
+      giveUp: (race) => this.#failOver(attempt, createSilenceError(), undefined, race),
     });
     this.#listener.handleConnect();
   }
@@ -367,7 +366,7 @@ export class Connection {
   /** Without it a restarted server would stay idle, and the next failure would move most clients. */
   #scheduleFailback(attempt: Attempt): void {
     if (this.#timers.has("failback") || this.#server.name === this.#servers.first.name) return;
-    const delayMs = MIN_FAILBACK_DELAY_MS + Math.random() * (MAX_FAILBACK_DELAY_MS - MIN_FAILBACK_DELAY_MS);
+    const delayMs = (MAX_FAILBACK_DELAY_MS * (1 + 6 * Math.random())) / 7;
     this.#setTimer("failback", delayMs, () => void this.#tryFailback(attempt));
   }
 
@@ -433,13 +432,15 @@ export class Connection {
     this.#listener.handleDisconnect(new Error("the identity changed"), false);
   }
 
-  #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number): void {
-    if (this.#attempt !== attempt) return;
-    const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS;
+  #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number, race?: PendingRace): void {
+    if (this.#attempt !== attempt) return race?.abort();
+    const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= MAX_BACKOFF_MS;
     if (isStable) this.#failureCount = 0;
     const delayMs = getBackoffMs(this.#failureCount++, retryAfterMs);
     this.#server = this.#listCandidates()[0]!;
-    this.#reconnect(cause, delayMs);
+    this.#scheduleConnect(delayMs);
+    this.#pendingRace = race;
+    this.#listener.handleDisconnect(cause, true);
   }
 
   #reconnect(cause: Error, delayMs: number, successor?: DialedSocket): void {
@@ -461,7 +462,7 @@ export class Connection {
 }
 
 function hasRoom({ hello: { avoid = false, delayMs = 0 } }: DialedSocket): boolean {
-  return !avoid && delayMs <= MAX_ROOM_DELAY_MS;
+  return !avoid && delayMs === 0;
 }
 
 function flush(attempt: Attempt): void {

@@ -36,9 +36,7 @@ export interface DialRace {
 
 /** Opens the WebSockets of one client. */
 export class Dialer {
-  /** The delay of the last heartbeat, up to `HEDGE_DELAY_MS`. */
-  roundTripMs = 0;
-
+  #smoothedRoundTripMs = 0;
   readonly #isBrowser = "origin" in globalThis;
   #failedDialCount = 0;
   #lastDialAt = 0;
@@ -46,6 +44,16 @@ export class Dialer {
   #isHttpBlocked = false;
 
   constructor(readonly maxStalenessMs: number) {}
+
+  get roundTripMs(): number {
+    return Math.min(this.#smoothedRoundTripMs, HEDGE_DELAY_MS);
+  }
+
+  /** Smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter. */
+  recordRoundTrip(sampleMs: number, isFirst: boolean): void {
+    this.#smoothedRoundTripMs +=
+      (Math.min(sampleMs, 2 * HEDGE_DELAY_MS) - this.#smoothedRoundTripMs) / (isFirst ? 1 : 4);
+  }
 
   /** Returns how many dials the step with `index` starts, and the time until the next. */
   getStep(index: number, candidateCount: number, isUrgent = false): { dialCount: number; delayMs: number } {

@@ -11,7 +11,15 @@ export interface WatchedConnection {
   sendPing(): void;
   listCandidates(): readonly Server[];
   /** The connection must use or close `successor`. */
-  leaveServer(successor: DialedSocket | undefined): void;
+  leaveServer(successor: DialedSocket): void;
+  /** No server has answered yet. The connection must use the winner of `race`, or abort it. */
+  giveUp(race: PendingRace): void;
+}
+
+export interface PendingRace {
+  readonly winner: Promise<DialedSocket | undefined>;
+  /** Also closes the winner. */
+  abort(): void;
 }
 
 /**
@@ -21,7 +29,7 @@ export interface WatchedConnection {
 export class Watchdog {
   #connection: WatchedConnection | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
-  #silence: AbortController | undefined;
+  #race: PendingRace | undefined;
   /**
    * A browser shows nothing of a message until all of it has arrived, so on a very slow link even one part of a result
    * looks like silence. The factor doubles with each connection that times out, until `recordTimelyRenewal`.
@@ -51,41 +59,62 @@ export class Watchdog {
     if (!connection) return;
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
     // After a stall of this process, the timer precedes the waiting messages. They precede a second timer.
-    const handleTimeout = () => (this.#timer = setTimeout(() => void this.#handleSilence(connection), 0));
-    this.#timer = setTimeout(handleTimeout, timeoutMs);
+    this.#setTimer(timeoutMs, () => this.#setTimer(0, () => this.#handleSilence(connection)));
   }
 
-  async #handleSilence(connection: WatchedConnection): Promise<void> {
-    const { signal } = (this.#silence = new AbortController());
-    const leaveServer = (successor?: DialedSocket) => {
-      this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
-      connection.leaveServer(successor);
-    };
+  #handleSilence(connection: WatchedConnection): void {
     connection.sendPing();
-    const pingTimeout = new Promise<void>((resolve) => {
-      signal.addEventListener("abort", () => resolve());
-      const handleTimeout = () => {
-        this.#timer = setTimeout(() => leaveServer(), this.#timeoutFactor * this.dialer.maxStalenessMs);
-        resolve();
-      };
-      this.#timer = setTimeout(handleTimeout, HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs);
-    });
-    const race = {
-      listCandidates: () => connection.listCandidates(),
-      isAcceptable: ({ hello }: DialedSocket) => !hello.avoid,
-      acceptsAny: true,
-      isUrgent: true,
-      mayBeBalanced: connection.listCandidates().length === 1,
+    // A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy
+    // path, most silences end before then.
+    const pingTimeoutMs = HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs;
+    const raceMs = Math.min(pingTimeoutMs, 3 * HEDGE_DELAY_MS);
+    if (pingTimeoutMs > raceMs) this.#setTimer(pingTimeoutMs - raceMs, () => this.#startRace(connection, raceMs));
+    else this.#startRace(connection, raceMs);
+  }
+
+  #startRace(connection: WatchedConnection, pingTimeLeftMs: number): void {
+    const silence = new AbortController();
+    const winner = this.dialer
+      .runRace(
+        {
+          listCandidates: () => connection.listCandidates(),
+          isAcceptable: ({ hello }) => !hello.avoid,
+          acceptsAny: true,
+          isUrgent: true,
+          mayBeBalanced: connection.listCandidates().length === 1,
+        },
+        silence.signal,
+      )
+      .catch(() => undefined);
+    const abort = () => {
+      silence.abort();
+      void winner.then((dialed) => dialed?.close());
     };
-    const successor = await this.dialer.runRace(race, signal).catch(() => undefined);
-    await pingTimeout;
-    if (signal.aborted) successor?.close();
-    else if (successor) leaveServer(successor);
+    const race = (this.#race = { winner, abort });
+    const handOver = () => {
+      this.#race = undefined;
+      this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
+    };
+    this.#setTimer(pingTimeLeftMs, () => {
+      this.#setTimer(this.#timeoutFactor * this.dialer.maxStalenessMs, () => {
+        handOver();
+        connection.giveUp(race);
+      });
+      void winner.then((successor) => {
+        if (!successor || this.#race !== race) return;
+        handOver();
+        connection.leaveServer(successor);
+      });
+    });
+  }
+
+  #setTimer(delayMs: number, callback: () => void): void {
+    this.#timer = setTimeout(callback, delayMs);
   }
 
   #endSilence(): void {
     clearTimeout(this.#timer);
-    this.#silence?.abort();
-    this.#silence = undefined;
+    this.#race?.abort();
+    this.#race = undefined;
   }
 }
