@@ -409,3 +409,5 @@ The first touch of memory costs 2.6 s a GiB there, and 0.4 s once the host has b
 | A server fetches a value | 13 ms | 51 ms |
 
 Three quarters of all waiting for mutexes was for that of the storage client: each change of a route woke every operation.
+
+**Second question.** Does the fleet hold with default settings, now that [moves are stable](stable-moves.md), unread keys are skipped and first runs take no mutex? Do relays pay at 60 stores? Do the bounds for faults hold at that size?
