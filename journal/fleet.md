@@ -411,3 +411,17 @@ The first touch of memory costs 2.6 s a GiB there, and 0.4 s once the host has b
 Three quarters of all waiting for mutexes was for that of the storage client: each change of a route woke every operation.
 
 **Second question.** Does the fleet hold with default settings, now that [moves are stable](stable-moves.md), unread keys are skipped and first runs take no mutex? Do relays pay at 60 stores? Do the bounds for faults hold at that size?
+
+One run each, at 06373be3, with no wrong result or lost commit:
+
+| Run | Claim p50 / p99, ms | Late updates; refusals | Notes |
+|---|---|---|---|
+| Default | 73 / 408 | 55; 13,296 | One server lost 4.9 to 6.4 of its 8 cores to its host for the last 7 s. It had all refusals, and moved its clients. No other server did |
+| `--oracle-relays 8` | 89 / 295 | 0; 17,214 | All refusals were of one server, which lost 2.2 cores and had round trips of 13 to 50 ms. The relays' hop adds 16 ms to the median, so they do not pay here |
+| A storage node killed, paused and restarted; the first node killed | | | Worst push 0.7 s, no different from the seconds without a fault |
+| A server killed | | | Worst push 5.2 s, for its subscriptions; slowest answer 1.8 s |
+| Then a second one paused | | | Worst push 6.0 s. The ten others refused about 100,000 mutations, and some answers took 27 s |
+
+Before the first fault of that run, answers took up to 18 s while a server lost 3.2 cores. I did not find which server refused after the pause; none lost more than 1.2 cores then, and each sent 75,000 to 92,000 segments a second, with the tunnel's.
+
+**Third question.** Does a real cluster carry 150,000 commits a second? One machine gives 3,100 a second and core, so it takes 17 storage nodes, 8 servers and 5 generators of 8 cores.
