@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -180,4 +181,20 @@ func TestWritesOfAHerdTakeProcessorsOneByOne(t *testing.T) {
 		require.Equal(t, expectedCount, queue.jobCount)
 		now += lowPriorityRampInterval
 	}
+}
+
+func TestConnectionsBeforeTheirFirstCallDelayNoPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := batch.NewPool(host.NewSystem(), 0, func() {}) // which starts no job
+		defer pool.Close()
+		g := &Gateway{config: Config{Pool: pool}}
+		(&connection{gateway: g}).requestJob()
+		time.Sleep(time.Second)
+		require.Equal(t, time.Second, pool.GetClassDelay(batch.Opening))
+		require.Zero(t, pool.GetDelay())
+
+		(&connection{gateway: g, input: input{hasCalled: true}}).requestJob()
+		time.Sleep(time.Second)
+		require.Equal(t, time.Second, pool.GetDelay())
+	})
 }
