@@ -21,6 +21,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The memory of clients](client-memory.md)
 - [One cluster version](cluster-version.md)
 - [First runs on a cold cache](cold-resumes.md)
+- [First runs without blocking](first-runs.md)
 - [The commit path, change by change](commit-path.md)
 - [Commit protocol: what a participant is, and who may abort](commit-protocol.md)
 - [Contended mutations](contended-mutations.md)

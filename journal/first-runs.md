@@ -1,0 +1,67 @@
+# First runs without blocking
+
+## Problem
+
+The rate of first runs on a cold cache limits every failure of a server. On separate machines an 8-core server resumed 1,500 to 7,000 subscriptions a second with idle cores ([fleet.md](fleet.md)).
+A first run of the dispatch app has up to four dependent misses. At each, it took the cache's mutex twice and the storage client's twice, wrote a frame of its own, and blocked with its task and, in TypeScript, its VM.
+A worker that waits for a mutex keeps its processor from other jobs, and waking it is slow on a virtual machine. Taking the mutexes fewer times had not helped.
+
+`readset-bench resume` now measures this by itself. With two servers, each kill but the first moves all subscriptions to a server with an empty cache.
+
+## Roofline
+
+These are the costs that no design of the read path removes, for each subscription of the dispatch workload, from a profile on busy cores. Six subscriptions share a socket, and 2.2 a query.
+
+| Part | µs |
+|---|---|
+| Accept, HTTP upgrade, token and their three writes | 30 |
+| Decoding and joining the subscription | 12 |
+| The function and its result | 20 |
+| Registering the read set | 13 |
+| 4.6 rows: decoding and caching | 12 |
+| Hashing and writing the answer | 15 |
+
+So 8 cores can resume about 80,000 a second if they do nothing else, and sockets are almost half of that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shards of the cache's mutex | A fill must be atomic with the feed's writes to its span, and ranges cross shards. It leaves the storage client, the frames and the VMs. Rejected by argument |
+| Mutexes that spin longer | The holder is often a preempted thread. Rejected by argument |
+| Blocked runs that hand their misses to one task | Keeps a stack, buffers and a VM for each run in progress, none of them in a processor's cache. Rejected by argument |
+| **A first run ends at a miss, and is repeated after a load** (chosen) | No run takes either mutex, and a server needs one VM for each processor |
+
+A query is pure, and could already be ended at an unresolved key. A *load* only fills the cache, so it needs no retries and adds nothing to the argument for safety. One job at a time
+collects the misses of all runs, sends one message to each region, and installs the answers. A run that gets no further than its last attempt blocks as before. That one rule covers a timeout, a refusal, an
+eviction and a fill that the log cannot validate. The attempts of a run are bounded by 8, and by 5 ms in all, so a costly function is not repeated.
+
+The tree of ranges had a read-write lock, which every miss of a point also took. Its nodes are now copied on write.
+
+## Further changes
+
+| Evidence | Change | Gain by itself |
+|---|---|---|
+| 1.8 repeated attempts for each first run. Most first misses contain an argument or a claim | Each function keeps up to four templates of such keys, from its earlier misses. They are loaded together before the first attempt | 32,276 repeated attempts fell to 8,247 for 18,000 queries. `routeView` needs two round trips instead of four |
+| The median and the p99 of the resumes were 47 ms apart. 12,000 results were ready, and waited in one queue with the reads of 6,800 new sockets, as did every other push | The reads of a connection up to its first call are a class of their own | Results leave as they are computed. Not measured by itself |
+| The window grows only while its work takes under 100 ms, which four round trips of 25 ms exceed. 128 runs in 100 ms is about the lowest rate that was seen on separate machines | A permit covers one round trip | On a virtual clock, 4,000 runs of two reads of 60 ms end within 2 s instead of 3.75 s |
+| Three quarters of the waits for mutexes in the fleet followed a change of routes, which gave every commit in progress a task | Only the commits whose own route has changed continue | Not measured by itself |
+| Subscribing waited for batches of registrations | The queue of new subscriptions has its own mutex | Not measured by itself |
+
+## Result
+
+RESULT
+
+## What failed
+
+- The first timeout of a load was 200 ms, so that one locked key could not delay the others in its message for long. A test with reads of 300 ms then read everything twice, as overloaded storage would have had to. It is now a second, and
+  a lost leader ends a load at once.
+- I expected the cold VMs to explain why a TypeScript first run cost three times a warm re-run. They explained a third of it. The function alone takes about 330 µs while all 32 virtual cores are busy, against 100 to 160 µs by itself.
+- The profile of the engine is flat. Restoring the heap is 8%, and the calls that keep copied fields lazy 14%. Neither was changed.
+
+## Cost
+
+- Code before a first run's misses runs up to nine times, and so may its `console` output. The duration of a run in the metrics is that of its last attempt.
+- A key that a stuck transaction has locked can delay the other first runs of its message by a second, once.
+- The loads, and the registrations, each run on one processor at a time. Each takes about 15 µs for a query, which bounds a server at roughly 60,000 different queries a second.
+- Re-runs and mutations still block at a miss, and share reads among themselves but not with loads.
