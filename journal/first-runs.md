@@ -61,7 +61,7 @@ RESULT
 
 ## Cost
 
-- Code before a first run's misses runs up to nine times, and so may its `console` output. The duration of a run in the metrics is that of its last attempt.
+- Code before a first run's misses runs up to nine times. A run that has logged blocks instead, so that no line repeats. The duration of a run in the metrics is that of its last attempt.
 - A key that a stuck transaction has locked can delay the other first runs of its message by a second, once.
 - The loads, and the registrations, each run on one processor at a time. Each takes about 15 µs for a query, which bounds a server at roughly 60,000 different queries a second.
 - Re-runs and mutations still block at a miss, and share reads among themselves but not with loads.

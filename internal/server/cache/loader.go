@@ -47,6 +47,9 @@ func (s *Snapshot) canRequestLoad() bool {
 		load.repeatedTime+s.cache.host.Now()-s.startTime < maxRepeatedTime
 }
 
+// PreventRepetition makes the run wait for storage at its further misses.
+func (s *Snapshot) PreventRepetition() { s.options.Load = nil }
+
 // getPosition rises from one miss of a run to the next.
 func (s *Snapshot) getPosition() int { return 1 + s.keyCount + s.spanCount }
 

@@ -398,7 +398,7 @@ func (s *Snapshot) IsUnchangedSince(readSet ReadSet, since kv.Timestamp) bool {
 func (s *Snapshot) SetBlocker(blocker Blocker) { s.options.Blocker = blocker }
 
 func (s *Snapshot) runBlocking(wait func()) {
-	s.options.Load = nil // a repetition would have to wait again
+	s.PreventRepetition() // a repetition would have to wait again
 	if blocker := s.options.Blocker; blocker != nil {
 		blocker.BeginBlocking()
 		defer blocker.EndBlocking()

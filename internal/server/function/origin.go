@@ -16,6 +16,15 @@ type Origin struct {
 	Function string
 	// RequestID is the id of the client's request or of the job, or nil. A query has none, since its subscribers share its runs.
 	RequestID fmt.Stringer
+	// OnLog, if set, is called before the function writes to the log.
+	OnLog func()
+}
+
+// ReportLog calls OnLog.
+func (o *Origin) ReportLog() {
+	if o.OnLog != nil {
+		o.OnLog()
+	}
 }
 
 // ListLogAttributes returns the function, the request id and the caller's subject, as far as the run has them.
@@ -33,5 +42,6 @@ func (c *Call) ListLogAttributes() []any {
 
 // GetLogger returns a logger whose lines have ListLogAttributes.
 func (c *Call) GetLogger() *slog.Logger {
+	c.Origin.ReportLog()
 	return cmp.Or(c.Origin.Logger, slog.Default()).With(c.ListLogAttributes()...)
 }

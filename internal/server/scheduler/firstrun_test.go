@@ -145,3 +145,15 @@ func TestWindowGrowsWhileEachRoundTripOfFirstRunsIsShort(t *testing.T) {
 		require.Equal(t, queryCount, countResults(resumed))
 	})
 }
+
+func TestFirstRunThatHasLoggedIsNotRepeated(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["logging"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			call.GetLogger().Info("started")
+			return getValue(call)
+		}}
+		f.commit("a", "->b", "b", "1")
+		f.subscribe(newRequest("logging", "a")).requireEvents("1")
+		require.Zero(t, testutil.ToFloat64(f.metrics.repeatedRuns))
+	})
+}

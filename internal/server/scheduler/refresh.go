@@ -97,7 +97,7 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	if r.wasAborted {
 		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
 	}
-	w.origin = function.Origin{Logger: s.logger, Function: q.profile.name}
+	w.origin = function.Origin{Logger: s.logger, Function: q.profile.name, OnLog: w.preventRepetition}
 	options := cache.Options{At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: isStalled, IsAbandoned: &q.isRemoved}
 	if suspended != nil {
 		options.Load, w.permit = &suspended.load, suspended.permit

@@ -23,7 +23,8 @@ type worker struct {
 	patcher  patch.Patcher
 	spans    spanReader // of the patcher
 
-	subqueries *subqueryTable // of the Scheduler
+	subqueries        *subqueryTable // of the Scheduler
+	preventRepetition func()         // of snapshot, bound once
 
 	// Of the current run:
 	stamp       kv.Stamp
@@ -64,7 +65,7 @@ func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
 	w, isFound := owner.Scratch.(*worker)
 	if !isFound {
 		w = &worker{Worker: owner, snapshot: s.cache.NewSnapshot(), subqueries: &s.subqueries}
-		owner.Scratch = w
+		w.preventRepetition, owner.Scratch = w.snapshot.PreventRepetition, w
 	}
 	return w
 }

@@ -59,7 +59,7 @@ func (s *Session) runSubquery(callee function.Function, subquery *function.Subqu
 	run := func(recorder *patch.Recorder) (function.Outcome, error) {
 		return callee.Run(&function.Call{
 			Arguments: subquery.Arguments, Identity: parent.Identity, Snapshot: parent.Snapshot, ClaimObserver: parent.ClaimObserver,
-			Recorder: recorder, Origin: function.Origin{Logger: parent.Origin.Logger, Function: subquery.Name, RequestID: parent.Origin.RequestID},
+			Recorder: recorder, Origin: function.Origin{Logger: parent.Origin.Logger, Function: subquery.Name, RequestID: parent.Origin.RequestID, OnLog: parent.Origin.OnLog},
 			Subquery: subquery, SubqueryCache: parent.SubqueryCache,
 		})
 	}

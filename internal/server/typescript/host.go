@@ -172,6 +172,7 @@ func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {
 	i.vm.BeginWait()
 	defer i.vm.EndWait()
 	i.call.Origin.Function = i.function.name
+	i.call.Origin.ReportLog()
 	i.code.logger.Log(context.Background(), level, "console", append(i.call.ListLogAttributes(), "text", truncate(redact.Text(text), maxLogLineBytes))...)
 	return quickjs.Undefined, nil
 }
