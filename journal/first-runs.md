@@ -50,7 +50,13 @@ The tree of ranges had a read-write lock, which every miss of a point also took.
 
 ## Result
 
-RESULT
+`resume --scale 0.05 --preload 1 --server-cpus 0-7 --storage-cpus 8-16` on 32 quiet cores moves 99,000 subscriptions and 17,000 sockets to one cold server. The loads alone, one run of two such kills each:
+
+| | Blocking | Loads |
+|---|---|---|
+| Resume p99, s | 5.5, 5.5 | 3.3, 3.5 |
+| The same with `--round-trip 2ms` | 6.0, 5.9 | 4.2, 3.7 |
+| `hot --variants cold`, 200,000 TypeScript results on three servers: resume p99, s; CPU of all nodes, s | 9.6; 188 | 7.1; 126 |
 
 ## What failed
 
