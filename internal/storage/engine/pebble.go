@@ -103,6 +103,9 @@ func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes 
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
+		// Pebble syncs its log before it replaces a full memory table, and no batch commits meanwhile. That took 40 ms while
+		// the kernel still held the whole log.
+		WALBytesPerSync: 256 << 10,
 		// Every flush spans all regions, so each compaction of level 0 rewrites the whole next level.
 		// This waits for four overlapping flushes.
 		L0CompactionThreshold: 8,
