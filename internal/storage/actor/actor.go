@@ -132,12 +132,12 @@ func (a *actor) processBatch(events []event) (err error) {
 	return nil
 }
 
-// maxWriteDelay is how long the rows of a commit may stay in disk.DeferredWrites while nothing reads the region.
+// maxWriteDelay is how long the rows of a commit may stay in the disk.DeferredWrites of a follower.
 const maxWriteDelay = 250 * time.Millisecond
 
-// flushIfDue ends a batch of events.
+// flushIfDue ends a batch of events. A leader defers nothing, since its next read would wait for the flush.
 func (a *actor) flushIfDue() {
-	if a.flushTime != 0 && a.now >= a.flushTime {
+	if a.leader != nil || a.flushTime != 0 && a.now >= a.flushTime {
 		a.disk.Flush()
 	}
 	if hasPendingWrites := a.disk.FlushUnlessDeferred(); hasPendingWrites {
