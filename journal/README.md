@@ -109,10 +109,12 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Patches through subqueries](subquery-patches.md)
 - [Time in the read set, and expiry](time-and-expiry.md)
 - [Time zones and locales in TypeScript functions](time-zones.md)
+- [How many timestamp requests a store has in flight](timestamp-requests.md)
 - [The transport between nodes](transport.md)
 - [The TypeScript client](typescript-client.md)
 - [Running TypeScript functions fast](typescript-runtime.md)
 - [Traces of TypeScript queries](typescript-traces.md)
+- [What a server pays for the commits that it does not read](unread-commits.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)
 - [What cannot be verified is refused](unverifiable-input.md)
 - [Which voters confirm a timestamp](witnesses.md)

@@ -277,6 +277,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The second Go upgrade checked no rows if an old server finished the first](old-server-disables-upgrade-check.md)
 - [A tab of 9c81c87 dropped a mutation that a newer tab had stored](old-tab-drops-new-record.md)
 - [A commit that arrived after a newer one was late without a stale notice](older-commit-loses-its-age.md)
+- [Every request waited for a relay that was down](only-relay-down.md)
 - [A pinned value from before an outage was shown as current](optimistic-pin-clears-stale.md)
 - [An optimistic update was applied over its own commit](optimistic-update-shown-twice.md)
 - [Without Web Locks, another tab overtakes a mutation that is only in memory (open)](other-tab-overtakes-unstored-mutation.md)
