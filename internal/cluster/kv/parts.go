@@ -51,3 +51,10 @@ func DivideSpan(store PartReader, at Stamp, span Span, partBytes int64, timeout 
 	}
 	return parts, nil
 }
+
+// Spreader is a Store that has regions.
+type Spreader interface {
+	// SpreadSpans prepares spans for about byteCount new bytes, of whose writes sample is a random part. It separates them from other keys,
+	// divides them into a few regions for each store, and waits briefly for those to spread. The regions merge again if they stay small.
+	SpreadSpans(spans []Span, sample []Pair, byteCount int64, timeout time.Duration) error
+}

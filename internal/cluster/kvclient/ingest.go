@@ -55,32 +55,3 @@ func (a *admin) awaitLeader(key []byte, timeout time.Duration) (*route, error) {
 		}
 	}
 }
-
-// AwaitBalance returns once no region is moving and every active store has about as many replicas, or placement has changed nothing
-// for reportCollectionTime. It also returns after timeout, since balance affects only speed.
-func (a *admin) AwaitBalance(timeout time.Duration) {
-	var lastGenerationSum uint64
-	var changeTime time.Duration
-	_ = a.convergeStatus(timeout, func(status *wire.Status) (remaining string, _ []regionCommand, _ error) {
-		generationSum, isChanging, replicaCounts := uint64(0), false, map[uint64]int{}
-		for _, report := range status.Regions {
-			generationSum, isChanging = generationSum+report.Region.Generation, isChanging || report.IsChanging
-			for _, replica := range report.Region.Replicas {
-				replicaCounts[replica.StoreId]++
-			}
-		}
-		if isChanging || generationSum != lastGenerationSum {
-			lastGenerationSum, changeTime = generationSum, a.host.Now()
-		}
-		minCount, maxCount := len(status.Regions), 0
-		for _, store := range status.Info.GetStores() {
-			if store.State == wire.StoreRecord_ACTIVE {
-				minCount, maxCount = min(minCount, replicaCounts[store.Id]), max(maxCount, replicaCounts[store.Id])
-			}
-		}
-		if isChanging || 4*minCount < 3*maxCount && a.host.Now() < changeTime+reportCollectionTime {
-			remaining = "the replicas are uneven"
-		}
-		return remaining, nil, nil
-	})
-}

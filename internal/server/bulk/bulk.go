@@ -25,6 +25,8 @@ const (
 	ImportPath = "/admin/v3/import"
 	// StartPath takes a POST of a StartRequest, and answers with a Run.
 	StartPath = ImportPath + "/start"
+	// SpreadPath takes a POST of a SpreadRequest and a sample of rows, and splits regions for all rows.
+	SpreadPath = ImportPath + "/spread"
 	// FinishPath takes a POST of an array of runs whose rows are all written.
 	FinishPath = ImportPath + "/finish"
 	// ExportPath answers a GET with the rows of each table parameter, or of all tables, at one
@@ -57,6 +59,7 @@ func (s *Service) ListEndpoints() []admin.Endpoint {
 		{Pattern: "GET " + SchemaPath, Serve: s.serveSchema},
 		{Pattern: "POST " + ImportPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveImport},
 		{Pattern: "POST " + StartPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveStart},
+		{Pattern: "POST " + SpreadPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveSpread},
 		{Pattern: "POST " + FinishPath, MaxBodyBytes: MaxImportBytes, Serve: s.serveFinish},
 		{Pattern: "GET " + ExportPath, Serve: serveExport},
 		{Pattern: "GET " + ChangesPath, Serve: s.serveChanges},

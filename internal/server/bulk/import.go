@@ -86,6 +86,7 @@ func (s *Service) serveImport(request admin.Request) (any, error) {
 	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
 		return nil, function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
+	defer s.Transactor.Throttle.Acquire()()
 	var result ImportResult
 	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		attemptResult, writes, err := s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)

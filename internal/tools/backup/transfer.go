@@ -61,13 +61,7 @@ func (o Options) getConcurrency() int {
 
 // scaleConcurrency stays within what this machine's processors can serve.
 func (o *Options) scaleConcurrency(status *wire.Status, rangesPerStore int) {
-	storeCount := 0
-	for _, store := range status.Info.GetStores() {
-		if store.State == wire.StoreRecord_ACTIVE {
-			storeCount++
-		}
-	}
-	o.Concurrency = cmp.Or(o.Concurrency, max(4, min(rangesPerStore*storeCount, 2*runtime.GOMAXPROCS(0))))
+	o.Concurrency = cmp.Or(o.Concurrency, max(4, min(rangesPerStore*status.Info.CountActiveStores(), 2*runtime.GOMAXPROCS(0))))
 }
 
 // phase reports its progress. Work is counted in any one unit.

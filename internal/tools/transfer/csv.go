@@ -1,15 +1,14 @@
 package transfer
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize/english"
@@ -21,28 +20,37 @@ import (
 
 // csvReader reads the records below the header of a file.
 type csvReader struct {
-	source  *Source
-	header  header
-	shape   *recordShape
-	formats []cellFormat // by position; one that is ignored or has no heading has a nil Column
-	input   *lineEndReader
-	records *csv.Reader
+	source      *Source
+	header      header
+	shape       *recordShape
+	formats     []cellFormat // by position; one that is ignored or has no heading has a nil Column
+	lacksColumn bool         // so no row is complete
+	// getSeparators returns the result of detectSeparators, which it calls at most once.
+	getSeparators func() separators
 
-	headerProblems []problem // until the first readRow
-	lacksColumn    bool      // so no row is complete
-	isEnded        bool      // the remaining records belong to another header
-	decimal        string    // --decimal, or else the result of detectDecimalSeparator
-	textDecimal    string    // see parseNumberOrText
-	decimalErr     error
+	// Only readRecord uses the fields below.
+	input          *lineEndReader
+	records        *csv.Reader
+	lineOffset     int       // the number of lines before those of records
+	headerProblems []problem // until the first record
+}
+
+// separators are the decimal separators of a file.
+type separators struct {
+	decimal string // or "", for the reason err
+	// textDecimal is that of the first number that shows one in a field which also holds text. It counts only without decimal.
+	textDecimal string
+	err         error
 }
 
 func newCSVReader(source *Source) (*csvReader, error) {
-	input, err := source.openText()
+	input, err := source.openText(0)
 	if err != nil {
 		return nil, err
 	}
-	r := &csvReader{source: source, decimal: source.DecimalSeparator}
-	if r.header, err = findHeader(input, source); err != nil {
+	r := &csvReader{source: source}
+	r.getSeparators = sync.OnceValue(r.detectSeparators)
+	if r.header, err = findHeader(input.Reader, source); err != nil {
 		return nil, err
 	}
 	var columns []*schema.Column
@@ -55,11 +63,29 @@ func newCSVReader(source *Source) (*csvReader, error) {
 	}
 	r.shape = newRecordShape(r.header.delimiter, r.header.cells, listFieldNames(source.table))
 	r.formats = newCellFormats(source.table, columns, r.shape)
-	r.input = &lineEndReader{input: input, delimiter: r.header.delimiter}
-	r.records = csv.NewReader(r.input)
-	r.records.Comma, r.records.FieldsPerRecord, r.records.ReuseRecord = r.header.delimiter, -1, true
-	r.records.TrimLeadingSpace = r.header.isPadded && r.header.delimiter != '\t'
+	r.startRecords(input, r.header.lineNumber)
 	return r, nil
+}
+
+func (r *csvReader) startRecords(input *textReader, lineOffset int) {
+	r.input, r.lineOffset = &lineEndReader{input: input, delimiter: r.header.delimiter}, lineOffset
+	r.records = csv.NewReader(r.input)
+	r.records.Comma, r.records.FieldsPerRecord = r.header.delimiter, -1
+	r.records.TrimLeadingSpace = r.header.isPadded && r.header.delimiter != '\t'
+}
+
+func (r *csvReader) getPosition() (textPosition, float64) {
+	return textPosition{r.input.input.getOffset(), r.lineOffset + r.input.lineCount}, r.input.input.getReadFraction()
+}
+
+func (r *csvReader) openAt(start textPosition) (rowReader, error) {
+	input, err := r.source.openText(start.offset)
+	if err != nil {
+		return nil, err
+	}
+	other := &csvReader{source: r.source, header: r.header, shape: r.shape, formats: r.formats, lacksColumn: r.lacksColumn, getSeparators: r.getSeparators}
+	other.startRecords(input, start.lineCount)
+	return other, nil
 }
 
 // checkTitle refuses each line above the header that has several cells, or would be a valid row.
@@ -75,19 +101,18 @@ func (r *csvReader) checkTitle() (problems []problem) {
 	return problems
 }
 
-// record is the cells of one CSV record.
-type record struct {
-	cells      []string
-	lineNumber int
-	holdsRows  bool // it has the ambiguity Multiline
-}
-
 // readRecord skips blank records and repetitions of the header.
 func (r *csvReader) readRecord() (record, error) {
+	if problems := r.headerProblems; problems != nil {
+		r.headerProblems = nil
+		return record{problems: problems}, nil
+	}
 	for {
 		r.input.recordBytes, r.input.hasUnquotedText = 0, false
 		cells, err := r.records.Read()
-		if err != nil {
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			return record{problems: []problem{r.describeMalformed(malformed)}}, nil
+		} else if err != nil {
 			return record{}, err
 		}
 		// This comes first, since the line breaks between two stray quotes may look like padding or a blank record.
@@ -100,7 +125,13 @@ func (r *csvReader) readRecord() (record, error) {
 		// An export marks only the rows for which isHeader holds.
 		if isRepetition := r.header.isRepeatedBy(cells) && r.shape.isHeader(cells); holdsRows || !isRepetition && slices.ContainsFunc(cells, hasContent) {
 			line, _ := r.records.FieldPos(0)
-			return record{cells, r.header.lineNumber + line, holdsRows}, nil
+			next := record{cells: cells, lineNumber: r.lineOffset + line, holdsRows: holdsRows}
+			for position, cell := range cells {
+				if next.byteCount += len(cell); position < len(r.header.cells) {
+					next.byteCount += len(r.header.cells[position])
+				}
+			}
+			return next, nil
 		}
 	}
 }
@@ -116,25 +147,12 @@ func countFilled(cells []string) (count int) {
 	return count
 }
 
-func (r *csvReader) readRow() (row, error) {
-	if problems := r.headerProblems; problems != nil {
-		r.headerProblems = nil
-		return row{problems: problems}, nil
-	}
-	if r.isEnded {
-		return row{}, io.EOF
-	}
-	next, err := r.readRecord()
-	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-		return row{problems: []problem{r.describeMalformed(malformed)}}, nil
-	} else if err != nil {
-		return row{}, err
-	}
+func (r *csvReader) convertRecord(next record) row {
 	var refusal problem
 	cells, lineNumber := next.cells, next.lineNumber
-	switch ambiguity := r.shape.findAmbiguity(cells, r.source.Accepted); {
+	ambiguity := r.shape.findAmbiguity(cells, r.source.Accepted)
+	switch {
 	case ambiguity == Headers:
-		r.isEnded = true
 		refusal = newProblem(lineNumber, "it looks like another header, so the rest was not checked; split the file here, "+
 			"pass --skip-lines %d if the lines above are a title, or pass --accept headers if it is a row", lineNumber-1)
 	case ambiguity == Totals:
@@ -143,13 +161,13 @@ func (r *csvReader) readRow() (row, error) {
 		refusal = newProblem(lineNumber, "a quoted cell spans lines that look like rows; close or remove a stray quote, "+
 			"or pass --accept multiline if they are its text")
 	default:
-		return r.convertCells(cells, lineNumber), nil
+		return r.convertCells(cells, lineNumber)
 	}
-	return row{problems: []problem{refusal.withCell(strings.Join(cells, string(r.header.delimiter)))}}, nil
+	return row{problems: []problem{refusal.withCell(strings.Join(cells, string(r.header.delimiter)))}, isLast: ambiguity == Headers}
 }
 
 func (r *csvReader) describeMalformed(malformed *csv.ParseError) problem {
-	start, end := r.header.lineNumber+malformed.StartLine, r.header.lineNumber+malformed.Line
+	start, end := r.lineOffset+malformed.StartLine, r.lineOffset+malformed.Line
 	if end > start {
 		return newProblem(start, "a quoted cell is not closed correctly, so the lines up to %d were not checked", end)
 	}
@@ -170,7 +188,6 @@ func (r *csvReader) convertCells(cells []string, lineNumber int) row {
 	converted := row{lineNumber: lineNumber, fields: make([]value.Value, len(r.source.table.Columns)), isIncomplete: r.lacksColumn}
 	for position, cell := range cells {
 		var err error
-		converted.byteCount += len(r.header.cells[position]) + len(cell)
 		switch format := r.formats[position]; {
 		case !utf8.ValidString(cell):
 			err = r.source.newEncodingError()
@@ -203,13 +220,6 @@ func (r *csvReader) listColumnNames() (names []string) {
 	return names
 }
 
-func (r *csvReader) getDecimalSeparator() (string, error) {
-	if r.decimal == "" && r.decimalErr == nil {
-		r.decimal, r.decimalErr = r.detectDecimalSeparator()
-	}
-	return r.decimal, r.decimalErr
-}
-
 // parseNumeric converts a cell for which cellFormat.isNumeric holds.
 func (r *csvReader) parseNumeric(cell string, allowsText bool) (value.Value, error) {
 	text := strings.TrimSpace(cell)
@@ -219,22 +229,26 @@ func (r *csvReader) parseNumeric(cell string, allowsText bool) (value.Value, err
 	if allowsText {
 		return r.parseNumberOrText(cell, text)
 	}
-	if r.decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
-		if _, err := r.getDecimalSeparator(); err != nil {
-			return value.Value{}, err
+	if !strings.ContainsAny(text, ".,") { // so the file need not be searched for its separator
+		if number, err := numberFormats["."].parse(text); err == nil {
+			return value.NewNumber(number), nil
 		}
 	}
-	number, err := numberFormats[cmp.Or(r.decimal, ".")].parse(text)
+	found := r.getSeparators()
+	if found.decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
+		return value.Value{}, found.err
+	}
+	number, err := numberFormats[cmp.Or(found.decimal, ".")].parse(text)
 	return value.NewNumber(number), err
 }
 
 // parseNumberOrText takes grouped digits for a number only with --decimal, since they may as well be a list or a code.
 func (r *csvReader) parseNumberOrText(cell, text string) (value.Value, error) {
-	decimal, err := r.getDecimalSeparator()
+	found := r.getSeparators()
+	decimal := found.decimal
 	if decimal == "" { // so each such cell must show one, and all the same
-		decimal = findDecimalSeparator(text)
-		if r.textDecimal = cmp.Or(r.textDecimal, decimal); decimal == "" || decimal != r.textDecimal {
-			return value.Value{}, err
+		if decimal = findDecimalSeparator(text); decimal == "" || decimal != found.textDecimal {
+			return value.Value{}, found.err
 		}
 	}
 	number, err := numberFormats[decimal].parse(text)
@@ -249,40 +263,46 @@ func (r *csvReader) parseNumberOrText(cell, text string) (value.Value, error) {
 	return value.NewNumber(number), err
 }
 
-// detectDecimalSeparator returns the separator of the file's first unambiguous number; a number that
+// detectSeparators takes --decimal, or else the separator of the file's first unambiguous number; a number that
 // contradicts it fails to parse. Without one, a point in a comma-separated file is decimal.
-func (r *csvReader) detectDecimalSeparator() (string, error) {
+func (r *csvReader) detectSeparators() (found separators) {
+	if r.source.DecimalSeparator != "" {
+		return separators{decimal: r.source.DecimalSeparator}
+	}
 	other, err := newCSVReader(r.source)
 	if err != nil {
-		return "", err
+		return separators{err: err}
 	}
 	hasComma := false
-	for {
-		next, err := other.readRecord()
-		if _, isMalformed := errors.AsType[*csv.ParseError](err); err != nil && !isMalformed {
-			break // the end, or an error that r reports when it gets there
-		}
+	// An error ends the search, and r reports it when it gets there.
+	for next, err := other.readRecord(); err == nil; next, err = other.readRecord() {
 		for position, cell := range next.cells[:min(len(next.cells), len(r.formats))] {
 			format := r.formats[position]
-			if format.Column == nil || !strings.ContainsAny(cell, ".,") || !format.isNumeric(cell) || format.allowsText(cell) {
+			if format.Column == nil || !strings.ContainsAny(cell, ".,") || !format.isNumeric(cell) {
 				continue
 			}
-			if decimal := findDecimalSeparator(strings.TrimSpace(cell)); decimal != "" {
-				return decimal, nil
+			switch decimal := findDecimalSeparator(strings.TrimSpace(cell)); {
+			case format.allowsText(cell):
+				found.textDecimal = cmp.Or(found.textDecimal, decimal)
+			case decimal != "":
+				return separators{decimal: decimal}
+			default:
+				hasComma = hasComma || strings.Contains(cell, ",")
 			}
-			hasComma = hasComma || strings.Contains(cell, ",")
 		}
 	}
 	if r.header.delimiter == ',' && !hasComma {
-		return ".", nil
+		return separators{decimal: "."}
 	}
-	return "", errors.New(`no number in the file shows whether the separator is decimal or groups thousands; pass --decimal "." or --decimal ","`)
+	found.err = errors.New(`no number in the file shows whether the separator is decimal or groups thousands; pass --decimal "." or --decimal ","`)
+	return found
 }
 
 // lineEndReader prepares the line ends of a file for encoding/csv, which does not take a lone CR
 // as one, and drops the CR of a CR LF even inside a quoted cell. A Read ends with its record.
 type lineEndReader struct {
-	input     *bufio.Reader
+	input     *textReader
+	lineCount int // as encoding/csv counts them
 	delimiter rune
 	isQuoted  bool
 	isCRDue   bool
@@ -317,6 +337,9 @@ func (r *lineEndReader) Read(buffer []byte) (int, error) {
 		case '\n', r.delimiter:
 		default:
 			r.hasUnquotedText = r.hasUnquotedText || !r.isQuoted
+		}
+		if character == '\n' {
+			r.lineCount++
 		}
 		if buffer[count] = character; character == '\n' && !r.isQuoted || r.recordBytes > maxLineBytes {
 			return count + 1, nil

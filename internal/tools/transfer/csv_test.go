@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -34,12 +32,25 @@ func readRows(definition *schema.TableDefinition, source Source, content string)
 	if err != nil {
 		return "", err
 	}
-	pass := importPass{source: &source, firstLines: map[xxh3.Uint128]position{}}
-	var lines []byte
-	for err == nil {
-		var next batch
-		next, err = pass.readBatch(context.Background(), rows)
-		lines = append(lines, next.lines...)
+	var (
+		pass  importPass
+		state sequence
+		lines []byte
+	)
+	keys := keyLog{runKeyCount: defaultRunKeyCount}
+	for next := (recordBatch{}); !next.isLast; {
+		next = readBatch(rows)
+		converted := state.advance(source.table, next.convertRecords(rows))
+		addErr := keys.add(listKeyUses(&source, 0, converted))
+		encoded, problems, err := encodeBatch(source.table, converted)
+		if err = errors.Join(addErr, err); err != nil {
+			return "", err
+		}
+		pass.problems.add(problems...)
+		lines = append(lines, encoded.lines...)
+	}
+	if err := keys.findDuplicates(func(first, later keyUse) { pass.problems.add(describeDuplicate([]*Source{&source}, first, later)) }); err != nil {
+		return "", err
 	}
 	if pass.problems.count > 0 {
 		return "", errors.New(strings.Join(pass.problems.listLines(), "\n"))
@@ -277,9 +288,7 @@ func TestBatchesDoNotDependOnTheSchema(t *testing.T) {
 		source := Source{table: compileTable(definition), Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))}
 		rows, err := source.openRows()
 		require.NoError(t, err)
-		first, err := (&importPass{source: &source}).readBatch(t.Context(), rows)
-		require.NoError(t, err)
-		rowCounts = append(rowCounts, len(first.lineNumbers))
+		rowCounts = append(rowCounts, len(readBatch(rows).records))
 	}
 	require.Less(t, rowCounts[0], batchRowCount)
 	require.Equal(t, rowCounts[0], rowCounts[1])

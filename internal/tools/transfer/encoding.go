@@ -27,19 +27,50 @@ func (s *Source) findEncoding() (name string, markBytes int64) {
 	return cmp.Or(s.Encoding, "utf-8"), 0
 }
 
-// openText returns the file as UTF-8, which is invalid wherever the file is invalid in its own encoding.
-func (s *Source) openText() (*bufio.Reader, error) {
+// textReader reads a file as UTF-8, which is invalid wherever the file is invalid in its own encoding.
+type textReader struct {
+	*bufio.Reader
+	file    *io.SectionReader
+	decoded countingReader
+}
+
+type countingReader struct {
+	io.Reader
+	byteCount int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.byteCount += int64(count)
+	return count, err
+}
+
+// getOffset returns the number of bytes of text before the next that Read returns.
+func (r *textReader) getOffset() int64 { return r.decoded.byteCount - int64(r.Buffered()) }
+
+// getReadFraction is ahead by what is buffered.
+func (r *textReader) getReadFraction() float64 {
+	offset, _ := r.file.Seek(0, io.SeekCurrent) // never fails
+	return float64(offset) / float64(max(1, r.file.Size()))
+}
+
+// openText starts at offset in the text.
+func (s *Source) openText(offset int64) (*textReader, error) {
 	name, markBytes := s.findEncoding()
 	encoding, err := htmlindex.Get(name)
 	if err != nil {
 		return nil, fmt.Errorf("--encoding %q: %w", name, err)
 	}
-	text := s.openBytes(markBytes)
-	if encoding != unicode.UTF8 {
+	r := &textReader{file: s.openBytes(markBytes)}
+	if r.decoded.Reader = r.file; encoding == unicode.UTF8 {
+		r.decoded.byteCount, err = r.file.Seek(offset, io.SeekStart)
+	} else {
 		replacement, _ := encoding.NewEncoder().Bytes(replacementCharacter) // most encodings lack it
-		text = transform.NewReader(text, strictDecoder{encoding.NewDecoder(), replacement})
+		r.decoded.Reader = transform.NewReader(r.file, strictDecoder{encoding.NewDecoder(), replacement})
+		_, err = io.CopyN(io.Discard, &r.decoded, offset)
 	}
-	return bufio.NewReaderSize(text, maxHeaderBytes), nil
+	r.Reader = bufio.NewReaderSize(&r.decoded, maxHeaderBytes)
+	return r, err
 }
 
 // hasFinalLineEnd requires an encoding that openText has accepted.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/go-json-experiment/json"
-	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
@@ -24,7 +23,9 @@ import (
 const (
 	batchRowCount   = 1000
 	batchBytes      = 1 << 20
-	maxRequestCount = 8 // in flight
+	maxRequestCount = 32 // in flight; the server runs as many as its clients can bear
+	// minSpreadBytes is the size of rows from which they get regions of their own.
+	minSpreadBytes = 32 << 20
 
 	maxAttemptCount = 10
 	retryDelay      = 500 * time.Millisecond
@@ -78,34 +79,14 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	if err := i.call(ctx, http.MethodGet, bulk.SchemaPath, nil, &definition); err != nil {
 		return nil, err
 	}
-	firstLines := map[xxh3.Uint128]position{}
+	checks, err := i.checkSources(ctx, &definition, sources)
+	if err != nil {
+		return nil, err
+	}
 	summaries := make([]ImportSummary, len(sources))
 	var report []string
 	problemCount := 0
-	for index, source := range sources {
-		if err := source.checkOptions(); err != nil {
-			return nil, err
-		}
-		check := importPass{Importer: i, source: source, firstLines: firstLines}
-		if declared := definition.FindTable(source.TableName); declared == nil {
-			check.problems.add(newProblem(0, "the schema has no table %q; name one with --table, or deploy the schema first", source.TableName))
-		} else {
-			source.table, source.mode = compileTable(declared), i.Mode
-			err := source.describeRun(declared)
-			if err == nil {
-				err = i.findRun(ctx, source, sources[:index])
-			}
-			if err == nil {
-				err = check.run(ctx)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
-			}
-			check.problems.add(i.checkResumption(source, check.summary)...)
-			if source.run.IsFinished && check.summary.ChangedCount == 0 {
-				check.summary.UnchangedCount, check.summary.SkippedCount = check.summary.SkippedCount, 0
-			}
-		}
+	for index, check := range checks {
 		summaries[index], problemCount, report = check.summary, problemCount+check.problems.count, append(report, check.listProblems()...)
 	}
 	if problemCount > 0 {
@@ -119,7 +100,7 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	}
 	for index, source := range sources { // all before the first row, so that --restart is complete once one is written
 		if err := i.startRun(ctx, source, sources[:index]); err != nil {
-			return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
+			return nil, source.newCheckError(err)
 		}
 	}
 	repetition := "the same command"
@@ -130,7 +111,8 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		if sources[index].run.IsFinished {
 			continue
 		}
-		write := importPass{Importer: i, source: sources[index]}
+		i.spreadRows(ctx, checks[index])
+		write := importPass{Importer: i, source: sources[index], checked: checks[index]}
 		err := write.run(ctx)
 		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
 			write.problems.add(newProblem(0, "%d rows were read, but %d were checked", actual, expected))
@@ -147,6 +129,60 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		summaries[index] = write.summary
 	}
 	return summaries, nil
+}
+
+// checkSources returns the finished check of each source.
+func (i *Importer) checkSources(ctx context.Context, definition *schema.Definition, sources []*Source) ([]*importPass, error) {
+	keys, checks := &keyLog{runKeyCount: defaultRunKeyCount}, make([]*importPass, len(sources))
+	defer keys.close()
+	var known []*Source
+	for index, source := range sources {
+		if err := source.checkOptions(); err != nil {
+			return nil, err
+		}
+		checks[index] = &importPass{Importer: i, source: source, keys: keys, sourceIndex: index}
+		declared := definition.FindTable(source.TableName)
+		if declared == nil {
+			checks[index].problems.add(newProblem(0, "the schema has no table %q; name one with --table, or deploy the schema first", source.TableName))
+			continue
+		}
+		source.table, source.mode, known = compileTable(declared), i.Mode, append(known, source)
+		if err := source.describeRun(declared); err != nil {
+			return nil, source.newCheckError(err)
+		}
+	}
+	if err := i.findRuns(ctx, known); err != nil {
+		return nil, err
+	}
+	for _, check := range checks {
+		source, summary := check.source, &check.summary
+		if check.problems.count > 0 {
+			continue
+		}
+		if err := check.run(ctx); err != nil {
+			return nil, source.newCheckError(err)
+		}
+		check.problems.add(i.checkResumption(source, *summary)...)
+		if source.run.IsFinished && summary.ChangedCount == 0 {
+			summary.UnchangedCount, summary.SkippedCount = summary.SkippedCount, 0
+		}
+	}
+	return checks, keys.findDuplicates(func(first, later keyUse) {
+		checks[later.sourceIndex].problems.add(describeDuplicate(sources, first, later))
+	})
+}
+
+func (s *Source) newCheckError(cause error) error {
+	return fmt.Errorf("%s: %w. Nothing was imported", s.Name, cause)
+}
+
+// spreadRows prepares regions for the rows of a large source. It ignores a failure, which costs only speed.
+func (i *Importer) spreadRows(ctx context.Context, check *importPass) {
+	summary := &check.summary
+	if byteCount := int64(float64(check.survey.byteCount) * float64(summary.InsertedCount) / float64(max(1, summary.CountRows()))); byteCount >= minSpreadBytes {
+		request := bulk.SpreadRequest{ImportRequest: check.request, ByteCount: byteCount}
+		_ = i.postRequest(ctx, bulk.SpreadPath, request, slices.Concat(check.survey.sample...), &struct{}{})
+	}
 }
 
 func (i *Importer) checkRowCount(summaries []ImportSummary) error {

@@ -14,15 +14,22 @@ import (
 )
 
 type jsonReader struct {
-	source     *Source
-	lines      *bufio.Scanner
-	lineNumber int
-	imported   schema.Validator // of the fields that are not ignored
+	source   *Source
+	input    *textReader
+	lines    *bufio.Scanner
+	position textPosition
+	imported schema.Validator // of the fields that are not ignored
 }
 
-func newJSONReader(source *Source, input io.Reader) *jsonReader {
-	reader := &jsonReader{source: source, lines: bufio.NewScanner(input), imported: schema.Validator{Type: schema.TypeObject}}
+// newJSONReader requires that input is at start.
+func newJSONReader(source *Source, input *textReader, start textPosition) *jsonReader {
+	reader := &jsonReader{source: source, input: input, lines: bufio.NewScanner(input), position: start, imported: schema.Validator{Type: schema.TypeObject}}
 	reader.lines.Buffer(nil, maxLineBytes)
+	reader.lines.Split(func(data []byte, isAtEOF bool) (byteCount int, line []byte, err error) {
+		byteCount, line, err = bufio.ScanLines(data, isAtEOF)
+		reader.position.offset += int64(byteCount)
+		return byteCount, line, err
+	})
 	for _, column := range source.table.Columns {
 		if !source.isIgnored(column.Name, &column) {
 			reader.imported.Fields = append(reader.imported.Fields, column.Field)
@@ -31,41 +38,54 @@ func newJSONReader(source *Source, input io.Reader) *jsonReader {
 	return reader
 }
 
-func (r *jsonReader) readRow() (row, error) {
+func (r *jsonReader) getPosition() (textPosition, float64) {
+	return r.position, r.input.getReadFraction()
+}
+
+func (r *jsonReader) openAt(start textPosition) (rowReader, error) {
+	input, err := r.source.openText(start.offset)
+	if err != nil {
+		return nil, err
+	}
+	return newJSONReader(r.source, input, start), nil
+}
+
+func (r *jsonReader) readRecord() (record, error) {
 	for r.lines.Scan() {
-		r.lineNumber++
+		r.position.lineCount++
 		if line := bytes.TrimSpace(r.lines.Bytes()); len(line) > 0 {
-			return r.convertLine(line), nil
+			return record{lineNumber: r.position.lineCount, byteCount: len(line), line: bytes.Clone(line)}, nil
 		}
 	}
 	switch err := r.lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return row{}, fmt.Errorf("the next line exceeds the limit of %d bytes", maxLineBytes)
+		return record{}, fmt.Errorf("the next line exceeds the limit of %d bytes", maxLineBytes)
 	case err != nil:
-		return row{}, err
+		return record{}, err
 	}
-	return row{}, io.EOF
+	return record{}, io.EOF
 }
 
-// convertLine keeps a null that clears a field, which the server must tell from an omitted field.
-func (r *jsonReader) convertLine(line []byte) row {
+// convertRecord keeps a null that clears a field, which the server must tell from an omitted field.
+func (r *jsonReader) convertRecord(next record) row {
+	line, lineNumber := next.line, next.lineNumber
 	table := r.source.table
 	members, err := value.ParseRowObject(line, len(table.Columns))
 	if !utf8.Valid(line) {
 		err = r.source.newEncodingError()
 	}
 	if err != nil {
-		return row{problems: []problem{newProblem(r.lineNumber, "%v", err)}}
+		return row{problems: []problem{newProblem(lineNumber, "%v", err)}}
 	}
-	converted := row{lineNumber: r.lineNumber, byteCount: len(line), fields: make([]value.Value, len(table.Columns))}
+	converted := row{lineNumber: lineNumber, fields: make([]value.Value, len(table.Columns))}
 	if violation := r.imported.CheckExactNumbers(line); violation != nil {
-		converted.problems = append(converted.problems, newProblem(r.lineNumber, "%v", violation))
+		converted.problems = append(converted.problems, newProblem(lineNumber, "%v", violation))
 	}
 	for _, member := range members {
 		switch column := table.FindColumn(member.Name); {
 		case r.source.isIgnored(member.Name, column):
 		case column == nil:
-			converted.problems = append(converted.problems, newProblem(r.lineNumber,
+			converted.problems = append(converted.problems, newProblem(lineNumber,
 				"%.100q is not a field of table %q; rename it, or pass --ignore-column %[1]q", member.Name, table.Name))
 		default:
 			converted.fields[column.ID] = member.Value
@@ -77,7 +97,7 @@ func (r *jsonReader) convertLine(line []byte) row {
 			continue
 		}
 		if err := r.source.checkField(column, field); err != nil {
-			refusal := newProblem(r.lineNumber, "%v", err)
+			refusal := newProblem(lineNumber, "%v", err)
 			if field.Kind == value.String {
 				refusal = refusal.withCell(field.Text)
 			}

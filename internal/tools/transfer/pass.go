@@ -1,67 +1,53 @@
 package transfer
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/bulk"
-	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
-	"github.com/readset/readset/internal/server/value"
 )
-
-// position is where a primary key first appeared.
-type position struct {
-	source     *Source
-	lineNumber int
-}
 
 // importPass reads a source once, and sends its rows. The check goes on after a problem; the pass
 // that writes ends at the first.
 type importPass struct {
 	*Importer
 	source *Source
-	// firstLines is keyed by a hash of the table and the primary key. It is set for the check, which
-	// writes nothing.
-	firstLines map[xxh3.Uint128]position
+	// keys and sourceIndex are set for the check, which writes nothing.
+	keys        *keyLog
+	sourceIndex int
+	// checked is set for the pass that writes.
+	checked *importPass
 
-	request        bulk.ImportRequest // without Part
-	ids            table.IDSequence
+	request  bulk.ImportRequest // without Part
+	requests *errgroup.Group
+	epoch    atomic.Uint64 // the last bulk.ImportResult.RequiredEpoch
+	isEnded  atomic.Bool   // see row.isLast
+	problems problemLog
+
+	mutex          sync.Mutex
+	summary        ImportSummary
+	survey         survey
+	readFraction   float64
 	lastLineNumber int
-	lastRow        []byte        // as JSON
-	epoch          atomic.Uint64 // the last bulk.ImportResult.RequiredEpoch
-	problems       problemLog
-
-	mutex   sync.Mutex
-	summary ImportSummary
-}
-
-// batch is the rows of one request.
-type batch struct {
-	lines       []byte
-	lineNumbers []int // in the file
-	part        bulk.BatchPart
+	lastRow        []byte // as JSON
 }
 
 // errProblem ends the pass that writes.
 var errProblem = errors.New("a row has a problem")
 
-func (p *importPass) isCheck() bool { return p.firstLines != nil }
+func (p *importPass) isCheck() bool { return p.checked == nil }
 
 func (p *importPass) addProblems(problems ...problem) error {
-	if p.problems.add(problems...); !p.isCheck() {
+	if p.problems.add(problems...); len(problems) > 0 && !p.isCheck() {
 		return errProblem
 	}
 	return nil
@@ -84,23 +70,23 @@ func (p *importPass) run(ctx context.Context) error {
 	p.request = bulk.ImportRequest{Run: p.source.run, Mode: p.Mode, IsDryRun: p.isCheck()}
 	reader, isCSV := rows.(*csvReader)
 	if isCSV {
-		p.summary.TitleLineCount, p.lastLineNumber, p.request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
+		p.summary.TitleLineCount, p.request.Columns = reader.header.lineNumber-1, reader.listColumnNames()
 	}
-	p.ids = table.NewIDSequence(p.source.run.KeyTime, p.source.contentDigest)
-	requests, requestContext := errgroup.WithContext(ctx)
-	requests.SetLimit(maxRequestCount)
-	for err == nil && requestContext.Err() == nil {
-		var next batch
-		if next, err = p.readBatch(requestContext, rows); len(next.lineNumbers) > 0 {
-			next.part = bulk.BatchPart{FirstLine: next.lineNumbers[0], LastLine: slices.Max(next.lineNumbers)}
-			requests.Go(func() error { return p.sendBatch(requestContext, next) })
+	// A failed request ends the context of the readers too.
+	p.requests, ctx = errgroup.WithContext(ctx)
+	p.requests.SetLimit(maxRequestCount)
+	var readers sync.WaitGroup
+	if p.isCheck() {
+		p.readBatches(ctx, rows, table.NewIDSequence(p.source.run.KeyTime, p.source.contentDigest), func(int, *recordBatch) bool { return true })
+	} else {
+		for index := range p.checked.survey.sections {
+			readers.Go(func() { p.readSection(ctx, rows, index) })
 		}
 	}
-	if requestErr := requests.Wait(); requestErr != nil {
-		return requestErr
-	}
-	if !errors.Is(err, io.EOF) {
-		return errors.Join(err, ctx.Err())
+	readers.Wait()
+	cause := context.Cause(ctx) // Wait cancels it
+	if err := cmp.Or(p.requests.Wait(), cause); err != nil {
+		return err
 	}
 	if isCSV && !p.source.hasFinalLineEnd() {
 		p.summary.UnterminatedRow = string(p.lastRow)
@@ -108,75 +94,75 @@ func (p *importPass) run(ctx context.Context) error {
 	return nil
 }
 
-// readBatch returns the next rows that have no problem, and io.EOF with the last of them.
-func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch, err error) {
-	target := p.source.table
-	var encoded value.Row
-	// The end of a batch depends on the file alone, so that a resumed import has the same batches under any schema.
-	for byteCount := 0; len(next.lineNumbers) < batchRowCount && byteCount < batchBytes && ctx.Err() == nil; {
-		current, err := rows.readRow()
-		if err != nil && !errors.Is(err, io.EOF) {
-			p.problems.add(newProblem(0, "after line %d: %v", p.lastLineNumber, err))
-			err = io.EOF
-		}
-		if err != nil {
-			return next, err
-		}
-		if byteCount += current.byteCount; current.fields != nil {
-			p.lastLineNumber = current.lineNumber
-			p.checkKey(&current)
-		}
-		start := len(next.lines)
-		if current.problems == nil && !current.isIncomplete {
-			encoded = value.AppendRow(encoded[:0], current.fields)
-			if next.lines, err = target.AppendRowJSON(next.lines, encoded); err != nil {
-				return batch{}, err
-			}
-			if len(next.lines)-start <= maxLineBytes {
-				p.lastRow = next.lines[start:]
-				next.lines, next.lineNumbers = append(next.lines, '\n'), append(next.lineNumbers, current.lineNumber)
-				continue
-			}
-			next.lines = next.lines[:start]
-			current.problems = []problem{newProblem(current.lineNumber, "the row exceeds the limit of %d bytes", table.MaxRowBytes)}
-		}
-		if err := p.addProblems(current.problems...); err != nil {
-			return batch{}, err
+// readSection starts the requests of one section that the check has found. The first continues after the header of rows.
+func (p *importPass) readSection(ctx context.Context, rows rowReader, index int) {
+	survey := &p.checked.survey
+	current, isLast := survey.sections[index], index == len(survey.sections)-1
+	fail := func(format string, arguments ...any) {
+		p.requests.Go(func() error { return p.addProblems(newProblem(current.start.lineCount+1, format, arguments...)) })
+	}
+	if index > 0 {
+		var err error
+		if rows, err = rows.openAt(current.start); err != nil {
+			fail("%v", err)
+			return
 		}
 	}
-	return next, nil
+	p.readBatches(ctx, rows, current.ids, func(batchIndex int, next *recordBatch) bool {
+		if batchIndex == 0 && next.computeHash() != current.firstBatchHash {
+			fail("the rows from here on are not those that were checked")
+			return false
+		}
+		next.isLast = next.isLast || batchIndex == survey.sectionBatchCount-1 && !isLast
+		return true
+	})
 }
 
-// checkKey generates the primary key of a row if it may, and refuses a primary key, or the fields of a unique index, that an earlier row has.
-func (p *importPass) checkKey(current *row) {
-	target := p.source.table
-	if key := &current.fields[target.Primary.Columns[0].ID]; target.HasGeneratedKey && key.Kind == value.Absent {
-		*key = p.ids.GenerateKey()
-	}
-	isAbsent := func(column *schema.Column) bool { return current.fields[column.ID].Kind == value.Absent }
-	if !p.isCheck() || slices.ContainsFunc(target.Primary.Columns, isAbsent) {
-		return
-	}
-	if first, isRepeated := p.recordKey(current, target.Primary.AppendKey(nil, current.fields)); isRepeated {
-		current.problems = append(current.problems, newProblem(current.lineNumber, "line %d of %s has the same primary key", first.lineNumber, first.source.Name))
-		return
-	}
-	for index, key := range target.ListExclusiveKeys(current.fields) {
-		if first, isRepeated := p.recordKey(current, key); isRepeated {
-			current.problems = append(current.problems,
-				newProblem(current.lineNumber, "%s", index.DescribeDuplicate(fmt.Sprintf("line %d of %s", first.lineNumber, first.source.Name))))
+// readBatches starts a task for each batch of rows, until isAccepted returns false for one. The tasks work at once, except in a short step
+// that each takes after its predecessor.
+func (p *importPass) readBatches(ctx context.Context, rows rowReader, ids table.IDSequence, isAccepted func(index int, next *recordBatch) bool) {
+	turn := make(chan sequence, 1)
+	turn <- sequence{ids: ids}
+	for index, isLast := 0, false; !isLast && ctx.Err() == nil && !p.isEnded.Load(); index++ {
+		next, ownTurn, nextTurn := readBatch(rows), turn, make(chan sequence, 1)
+		if !isAccepted(index, &next) {
+			return
 		}
+		isLast, turn = next.isLast, nextTurn
+		p.requests.Go(func() error {
+			converted := next.convertRecords(rows)
+			state := <-ownTurn
+			if p.isCheck() {
+				p.survey.addBatch(&next, state.ids)
+			}
+			if converted = state.advance(p.source.table, converted); state.isEnded {
+				p.isEnded.Store(true)
+			}
+			nextTurn <- state
+			return p.sendRows(ctx, converted, next.readFraction)
+		})
 	}
 }
 
-// recordKey returns the first line that has key in the table of current.
-func (p *importPass) recordKey(current *row, key []byte) (first position, isRepeated bool) {
-	hash := xxh3.Hash128Seed(key, xxh3.HashString(p.source.TableName))
-	first, isRepeated = p.firstLines[hash]
-	if !isRepeated {
-		p.firstLines[hash] = position{p.source, current.lineNumber}
+func (p *importPass) sendRows(ctx context.Context, rows []row, readFraction float64) error {
+	if p.isCheck() {
+		if err := p.keys.add(listKeyUses(p.source, p.sourceIndex, rows)); err != nil {
+			return err
+		}
 	}
-	return first, isRepeated
+	next, problems, err := encodeBatch(p.source.table, rows)
+	if err = cmp.Or(err, p.addProblems(problems...)); err != nil || len(next.lineNumbers) == 0 {
+		return err
+	}
+	p.mutex.Lock()
+	if p.readFraction = max(p.readFraction, readFraction); next.part.LastLine > p.lastLineNumber {
+		p.lastLineNumber, p.lastRow = next.part.LastLine, next.lastRow
+	}
+	if p.isCheck() {
+		p.survey.addRows(&next)
+	}
+	p.mutex.Unlock()
+	return p.sendBatch(ctx, next)
 }
 
 // sendBatch splits rows that are too much for one transaction. Their size does not tell, since the
@@ -203,9 +189,9 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	total.UnchangedCount += result.UnchangedCount
 	total.SkippedCount += result.SkippedCount
 	total.ChangedCount += result.ChangedCount
-	progress := Progress{Phase: "Writing", Name: p.source.Name, RowCount: total.CountRows()}
-	if p.isCheck() {
-		progress.Phase = "Checking"
+	progress := Progress{Phase: "Checking", Name: p.source.Name, RowCount: total.CountRows(), DoneFraction: p.readFraction}
+	if !p.isCheck() {
+		progress.Phase, progress.DoneFraction = "Writing", float64(progress.RowCount)/float64(max(progress.RowCount, p.checked.summary.CountRows(), 1))
 	}
 	p.Report(progress)
 	return err
@@ -227,12 +213,4 @@ func (p *importPass) postBatch(ctx context.Context, rows batch) (bulk.ImportResu
 		request.Run.Epoch = result.RequiredEpoch
 		p.epoch.Store(result.RequiredEpoch)
 	}
-}
-
-func (b batch) split() (first, second batch) {
-	rowCount := len(b.lineNumbers) / 2
-	rest := bytes.SplitN(b.lines, []byte("\n"), rowCount+1)[rowCount]
-	first, second = batch{b.lines[:len(b.lines)-len(rest)], b.lineNumbers[:rowCount], b.part}, batch{rest, b.lineNumbers[rowCount:], b.part}
-	second.part.RowOffset += rowCount
-	return first, second
 }

@@ -16,6 +16,8 @@ const (
 	maxCauseCount     = 100
 	maxExampleCount   = 10  // per cause
 	maxLineRangeCount = 100 // per cause, of the lines that are no example
+	// maxKeptRangeCount bounds the memory of a cause. Lines arrive out of order, so many more ranges than are listed may yet join.
+	maxKeptRangeCount = 10_000
 	maxCellLength     = 100
 )
 
@@ -54,8 +56,32 @@ type problemLog struct {
 }
 
 type cause struct {
-	examples    []problem // those of the first lines, sorted
-	lineNumbers []int     // of the others
+	examples []problem // those of the first lines, sorted
+	// The number of the others, and the lowest ranges of their lines, which ascend and do not touch.
+	otherCount int
+	ranges     []lineRange
+	isCut      bool // there are further ranges
+}
+
+type lineRange struct {
+	first, last int
+}
+
+func (c *cause) addOther(lineNumber int) {
+	c.otherCount++
+	index, _ := slices.BinarySearchFunc(c.ranges, lineNumber-1, func(r lineRange, number int) int { return cmp.Compare(r.last, number) })
+	if index == len(c.ranges) || c.ranges[index].first > lineNumber+1 {
+		c.ranges = slices.Insert(c.ranges, index, lineRange{lineNumber, lineNumber})
+	}
+	joined := &c.ranges[index]
+	joined.first, joined.last = min(joined.first, lineNumber), max(joined.last, lineNumber)
+	if index+1 < len(c.ranges) && c.ranges[index+1].first == joined.last+1 {
+		joined.last = c.ranges[index+1].last
+		c.ranges = slices.Delete(c.ranges, index+1, index+2)
+	}
+	if len(c.ranges) > maxKeptRangeCount {
+		c.ranges, c.isCut = c.ranges[:maxKeptRangeCount], true
+	}
 }
 
 func compareProblems(a, b problem) int {
@@ -80,7 +106,8 @@ func (l *problemLog) add(problems ...problem) {
 		}
 		position, _ := slices.BinarySearchFunc(group.examples, added, compareProblems)
 		if group.examples = slices.Insert(group.examples, position, added); len(group.examples) > maxExampleCount {
-			group.examples, group.lineNumbers = group.examples[:maxExampleCount], append(group.lineNumbers, group.examples[maxExampleCount].lineNumber)
+			group.addOther(group.examples[maxExampleCount].lineNumber)
+			group.examples = group.examples[:maxExampleCount]
 		}
 	}
 }
@@ -91,10 +118,10 @@ func (l *problemLog) listLines() (lines []string) {
 	remarks, unlistedCount := map[problem]string{}, l.count
 	for _, group := range l.causes {
 		examples = append(examples, group.examples...)
-		unlistedCount -= len(group.examples) + len(group.lineNumbers)
-		if len(group.lineNumbers) > 0 {
+		unlistedCount -= len(group.examples) + group.otherCount
+		if group.otherCount > 0 {
 			remarks[group.examples[maxExampleCount-1]] = fmt.Sprintf("%s like this, at line %s",
-				english.Plural(len(group.lineNumbers), "more error", ""), formatRanges(group.lineNumbers))
+				english.Plural(group.otherCount, "more error", ""), group.formatRanges())
 		}
 	}
 	slices.SortFunc(examples, compareProblems)
@@ -111,22 +138,17 @@ func (l *problemLog) listLines() (lines []string) {
 }
 
 // formatRanges returns text such as "3, 7-9".
-func formatRanges(numbers []int) string {
-	numbers = slices.Compact(slices.Sorted(slices.Values(numbers)))
-	var ranges []string
-	for len(numbers) > 0 {
-		if len(ranges) == maxLineRangeCount {
-			ranges = append(ranges, "…")
-			break
+func (c *cause) formatRanges() string {
+	var texts []string
+	for _, listed := range c.ranges[:min(len(c.ranges), maxLineRangeCount)] {
+		text := fmt.Sprint(listed.first)
+		if listed.last > listed.first {
+			text += fmt.Sprint("-", listed.last)
 		}
-		length, text := 1, fmt.Sprint(numbers[0])
-		for length < len(numbers) && numbers[length] == numbers[0]+length {
-			length++
-		}
-		if length > 1 {
-			text += fmt.Sprint("-", numbers[length-1])
-		}
-		ranges, numbers = append(ranges, text), numbers[length:]
+		texts = append(texts, text)
 	}
-	return strings.Join(ranges, ", ")
+	if c.isCut || len(c.ranges) > maxLineRangeCount {
+		texts = append(texts, "…")
+	}
+	return strings.Join(texts, ", ")
 }

@@ -13,19 +13,35 @@ import (
 	"github.com/readset/readset/internal/server/bulk"
 )
 
-// findRun sets source.run to the stored run that the source resumes or repeats, if there is one.
-func (i *Importer) findRun(ctx context.Context, source *Source, earlier []*Source) error {
-	found, err := i.selectRun(ctx, source, earlier)
-	if err != nil {
-		return err
+// findRuns gives each source the stored run that it resumes or repeats, if there is one. A source whose generated keys are those of a run
+// chooses first, so that an equal file cannot take that run.
+func (i *Importer) findRuns(ctx context.Context, sources []*Source) error {
+	var assigned []*Source
+	for _, needsOwnKeys := range []bool{true, false} {
+		for _, source := range sources {
+			if slices.Contains(assigned, source) || needsOwnKeys && len(sources) == 1 {
+				continue
+			}
+			found, err := i.selectRun(ctx, source, assigned)
+			if err != nil {
+				return source.newCheckError(err)
+			}
+			if !needsOwnKeys || found.Run.StartTimestamp != 0 && found.Run.KeyTime.Equal(found.FileKeyTime) {
+				i.assignRun(source, found)
+				assigned = append(assigned, source)
+			}
+		}
 	}
+	return nil
+}
+
+func (i *Importer) assignRun(source *Source, found *bulk.StartResult) {
 	if found.Run.IsFinished && !i.ShouldResume || found.Run.StartTimestamp == 0 {
 		found.Run.KeyTime = found.FileKeyTime // the check must generate the keys that a new import would write
 	}
 	if source.run, source.isSuperseded = found.Run, found.Run.Epoch != found.TableEpoch; i.ShouldRestart {
 		source.discardedTimestamp, source.run.StartTimestamp, source.run.IsFinished = found.Run.StartTimestamp, 0, false
 	}
-	return nil
 }
 
 // selectRun searches the runs of equal files, each of which has the hash of the previous one's digest. Of those that

@@ -20,7 +20,6 @@ import (
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/tools/transfer"
 )
 
@@ -105,19 +104,15 @@ func newEqualSource(modificationSeconds int64) *transfer.Source {
 	}
 }
 
-func TestKnownIssueCopyBeforeItsOriginalIsRefused(t *testing.T) {
+func TestCopyBeforeItsOriginalLeavesItTheUnfinishedRun(t *testing.T) {
 	d, loads := startLoads(t, nil, 0)
 	importer := transfer.Importer{Send: d.send, Report: func(transfer.Progress) {}}
 	_, err := importer.Import(t.Context(), []*transfer.Source{newEqualSource(1e9)}) // unfinished
 	require.NoError(t, err)
 
-	importer.IsDryRun = true
-	_, err = importer.Import(t.Context(), []*transfer.Source{newEqualSource(1e9 + 1), newEqualSource(1e9)})
-	knownissue.ExpectFailure(t, err)
-
-	importer.IsDryRun = false
-	_, err = d.importAndFinish(&importer, newEqualSource(1e9), newEqualSource(1e9+1))
+	summaries, err := d.importAndFinish(&importer, newEqualSource(1e9+1), newEqualSource(1e9))
 	require.NoError(t, err)
+	require.Equal(t, []int{3, 3}, []int{summaries[0].InsertedCount, summaries[1].SkippedCount})
 	require.Len(t, d.readPairs(loads.Primary), 6)
 }
 

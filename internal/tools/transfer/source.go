@@ -65,26 +65,12 @@ type Source struct {
 // maxLineBytes limits a row in a file, and as JSON. It leaves room for the rest of a request.
 const maxLineBytes = bulk.MaxImportBytes - 2*batchBytes
 
-// row is a record of a file, or only the problems of a part that is none.
-type row struct {
-	lineNumber   int
-	byteCount    int           // in the file, with the names of its fields
-	fields       []value.Value // by column id; one that could not be parsed is Absent
-	problems     []problem
-	isIncomplete bool // for a reason that is reported with the header
-}
-
-// rowReader returns io.EOF after the last row. After any other error the file cannot be read on.
-type rowReader interface {
-	readRow() (row, error)
-}
-
 // compileTable assigns column ids in declaration order, with none unused.
 func compileTable(definition *schema.TableDefinition) *schema.Table {
 	return schema.Compile(schema.Layout{}.Evolve(schema.Definition{Tables: []schema.TableDefinition{*definition}}), nil).Tables[0]
 }
 
-func (s *Source) openBytes(offset int64) io.Reader {
+func (s *Source) openBytes(offset int64) *io.SectionReader {
 	return io.NewSectionReader(s.Content, offset, s.Content.Size()-offset)
 }
 
@@ -120,7 +106,7 @@ func (s *Source) checkOptions() error {
 }
 
 func (s *Source) openRows() (rowReader, error) {
-	input, err := s.openText()
+	input, err := s.openText(0)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +127,7 @@ func (s *Source) openRows() (rowReader, error) {
 	case bytes.HasPrefix(start, []byte("[")):
 		return nil, errors.New("the file is a JSON array; JSON Lines has one object per line, as `jq -c '.[]'` writes it")
 	}
-	return newJSONReader(s, input), nil
+	return newJSONReader(s, input, textPosition{}), nil
 }
 
 // findIgnored returns the entry of IgnoredColumns that is name, or else one that differs from it only in case, or "".
