@@ -128,6 +128,7 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 	if run.IsFinished {
 		skippedCount = len(lines)
 	}
+	snapshot = &uncachedSnapshot{Snapshot: snapshot, store: s.Store, at: at, isDryRun: parameters.IsDryRun}
 	result, writes, err := applyRows(parameters, target, snapshot, lines, skippedCount)
 	if err == nil && parameters.IsDryRun && skippedCount > 0 {
 		var skipped ImportResult
