@@ -2,7 +2,6 @@ package actor
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
@@ -62,6 +61,7 @@ type garbage struct {
 	mvcc.Garbage
 	requestKeys  [][]byte
 	requestSpans []kv.Span
+	laterKeys    [][]byte // see mvcc.Garbage.Delete
 }
 
 func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, retainedKeys map[string]bool) (found garbage, err error) {
@@ -84,12 +84,13 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 	reader, floors, retainedKeys, dataVersion := a.disk.Flush(), state.Floors, state.GetRetainedKeys(), a.dataVersion.Load()
 	var found garbage
 	s.isReading = true
+	state.WatchWrites()
 	a.StartTask(func() (err error) {
 		found, err = findGarbage(reader, span, floors, retainedKeys)
 		return err
 	}, func() {
 		a.WakeBy(a.now + peer.TickInterval)
-		s.isReading = false
+		s.isReading, found.laterKeys = false, state.TakeWatchedWrites()
 		// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
 		if a.dataVersion.Load() == dataVersion {
 			a.deleteGarbage(s, span, found)
@@ -98,7 +99,8 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 }
 
 func (a *actor) deleteGarbage(s *sweep, span kv.Span, found garbage) {
-	for _, key := range slices.Concat(found.EngineKeys, found.requestKeys) {
+	found.Delete(a.disk, a.table.Tuning.MinRangeDeletionCount, found.laterKeys)
+	for _, key := range found.requestKeys {
 		a.disk.Delete(key)
 	}
 	for _, expired := range found.requestSpans {

@@ -95,6 +95,11 @@ func appendEngineSpan(output, span kv.Span) kv.Span {
 	return output
 }
 
+// GetEngineKey returns the engine key of the version of key at timestamp.
+func GetEngineKey(key []byte, timestamp kv.Timestamp) []byte {
+	return appendSuffix(AppendBound(make([]byte, 0, len(key)+2*suffixBytes), key), timestamp)
+}
+
 var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Put adds the version of pair.Key at timestamp to batch. An empty pair.Value is a tombstone.

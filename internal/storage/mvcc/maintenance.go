@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
@@ -15,6 +16,10 @@ type Garbage struct {
 	// EngineKeys is ordered so that deleting any prefix is safe: a tombstone follows the versions
 	// that it hides.
 	EngineKeys [][]byte
+	// gapIndexes are the positions in EngineKeys that follow a version which stays. The engine had no other key among those between two of them.
+	gapIndexes []int
+	// examined is the range of engine keys before ResumeKey.
+	examined kv.Span
 	// ByteCount is the size of those versions, as Measure counts it.
 	ByteCount int64
 	// ResumeKey is the user key at which to continue once EngineKeys are deleted, or nil if the
@@ -32,6 +37,7 @@ func FindGarbage(reader engine.Reader, span kv.Span, bound kv.Timestamp, maxCoun
 		for keyCount := 0; c.enterKey(); keyCount++ {
 			if keyCount < maxGarbageScanKeyCount && len(retainedKeys) > 0 && retainedKeys[string(c.copyKey())] {
 				c.skipKey()
+				garbage.addGap(len(garbage.EngineKeys))
 				continue
 			}
 			if keyCount == maxGarbageScanKeyCount || !garbage.addKey(c, bound, maxCount) {
@@ -43,14 +49,22 @@ func FindGarbage(reader engine.Reader, span kv.Span, bound kv.Timestamp, maxCoun
 	if err != nil {
 		return Garbage{}, err
 	}
+	if garbage.examined = GetEngineSpan(span); garbage.ResumeKey != nil {
+		garbage.examined.End = AppendBound(nil, garbage.ResumeKey)
+	}
 	return garbage, nil
 }
 
 // addKey adds the garbage of the cursor's current key, and reports whether all of it fit.
 func (g *Garbage) addKey(c *cursor, bound kv.Timestamp, maxCount int) bool {
+	hasNewerVersion := c.timestamp > bound
+	if hasNewerVersion {
+		g.addGap(len(g.EngineKeys))
+	}
 	if !c.skipNewerVersions(bound) {
 		return true
 	}
+	firstIndex := len(g.EngineKeys)
 	addVersion := func(engineKey []byte, byteCount int64) bool {
 		if len(g.EngineKeys) >= maxCount {
 			return false
@@ -64,12 +78,52 @@ func (g *Garbage) addKey(c *cursor, bound kv.Timestamp, maxCount int) bool {
 	if value := c.iterator.Value(); len(value) == 0 || c.isExpired(value, bound) {
 		tombstoneKey, tombstoneBytes = bytes.Clone(c.iterator.Key()), c.getVersionBytes()
 	}
-	for c.stepForward(); c.isOnKey; c.stepForward() {
-		if !addVersion(bytes.Clone(c.iterator.Key()), c.getVersionBytes()) {
-			return false
+	c.stepForward()
+	for c.isOnKey && addVersion(bytes.Clone(c.iterator.Key()), c.getVersionBytes()) {
+		c.stepForward()
+	}
+	isComplete := !c.isOnKey && (tombstoneKey == nil || addVersion(tombstoneKey, tombstoneBytes))
+	switch {
+	case !isComplete && len(g.EngineKeys) == firstIndex && !hasNewerVersion: // the next call starts with this key
+	case !isComplete:
+		g.addGap(firstIndex)
+		g.addGap(len(g.EngineKeys))
+	case tombstoneKey == nil:
+		g.addGap(firstIndex)
+	}
+	return isComplete
+}
+
+func (g *Garbage) addGap(index int) {
+	if len(g.gapIndexes) == 0 || g.gapIndexes[len(g.gapIndexes)-1] < index {
+		g.gapIndexes = append(g.gapIndexes, index)
+	}
+}
+
+// Delete adds the deletion of the garbage to batch. A run of at least minRangeCount adjacent versions takes one range deletion, unless one of
+// laterKeys lies in it. Those are the results of GetEngineKey for all versions that were written since the search for the garbage began.
+func (g *Garbage) Delete(batch engine.Batch, minRangeCount int, laterKeys [][]byte) {
+	start := 0
+	for index, end := range append(g.gapIndexes, len(g.EngineKeys)) {
+		run := g.EngineKeys[start:end]
+		if start = end; len(run) >= max(minRangeCount, 1) {
+			// The ranges of successive calls touch where they can, so that the engine drops the files that they cover together.
+			span := g.examined
+			if index > 0 {
+				span.Start = slices.MinFunc(run, bytes.Compare)
+			}
+			if index < len(g.gapIndexes) {
+				span.End = kv.GetSuccessor(slices.MaxFunc(run, bytes.Compare))
+			}
+			if !slices.ContainsFunc(laterKeys, span.Contains) {
+				batch.DeleteRange(span.Start, span.End)
+				continue
+			}
+		}
+		for _, key := range run {
+			batch.Delete(key)
 		}
 	}
-	return tombstoneKey == nil || addVersion(tombstoneKey, tombstoneBytes)
 }
 
 // Size describes the versions in a span.

@@ -201,6 +201,32 @@ func TestGarbageCollectionPreservesReadsAfterEveryDelete(t *testing.T) {
 	})
 }
 
+func TestRangeDeletionsRemoveOnlyTheGarbage(t *testing.T) {
+	checkProperty(t, func(t *rapid.T, e engine.Engine, _ reference) {
+		listEngineKeys := func() (engineKeys []string) {
+			iterator, err := e.NewIterator([]byte{dataPrefix}, []byte{dataPrefix + 1})
+			require.NoError(t, err)
+			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+				engineKeys = append(engineKeys, string(iterator.Key()))
+			}
+			require.NoError(t, iterator.Close())
+			return engineKeys
+		}
+		retainedKeys := map[string]bool{string(spanGenerator.Draw(t, "retained").Start): true}
+		garbage, err := FindGarbage(e, allKeys, timestampGenerator.Draw(t, "bound"), rapid.IntRange(1, 30).Draw(t, "maxCount"), retainedKeys)
+		require.NoError(t, err)
+		later, batch := kv.Pair{Key: spanGenerator.Draw(t, "later").Start, Value: []byte("later")}, e.NewBatch()
+		Put(batch, later, math.MaxInt64)
+		require.NoError(t, batch.Commit())
+		remaining := slices.DeleteFunc(listEngineKeys(), func(key string) bool {
+			return slices.ContainsFunc(garbage.EngineKeys, func(deleted []byte) bool { return string(deleted) == key })
+		})
+		garbage.Delete(batch, 2, [][]byte{GetEngineKey(later.Key, math.MaxInt64)})
+		require.NoError(t, batch.Commit())
+		require.True(t, slices.Equal(remaining, listEngineKeys()), "expected %q", remaining)
+	})
+}
+
 func TestMeasureMatchesReference(t *testing.T) {
 	checkProperty(t, func(t *rapid.T, e engine.Engine, expected reference) {
 		span := spanGenerator.Draw(t, "span")
@@ -241,7 +267,8 @@ func TestScansOverTombstonesAreBounded(t *testing.T) {
 	}
 	garbage, err := FindGarbage(e, allKeys, 0, math.MaxInt, nil)
 	require.NoError(t, err)
-	require.Equal(t, Garbage{ResumeKey: []byte("010000")}, garbage)
+	require.Empty(t, garbage.EngineKeys)
+	require.Equal(t, "010000", string(garbage.ResumeKey))
 }
 
 func TestCorruptKeyIsAnError(t *testing.T) {

@@ -58,7 +58,7 @@ func (s *State) applyIngest(ingest *format.Ingest) *wire.Failure {
 		}
 		// A restore leaves next to no garbage, so its bytes make no sweep due.
 		s.Buckets[s.findBucketIndex(pair.Key)].UnmeasuredByteCount += uint64(len(pair.Key) + len(pair.Value))
-		s.outdateLookups(pair.Key)
+		s.observeWrite(pair.Key, ingest.Timestamp)
 		s.recordExpiry(pair, ingest.Timestamp)
 	}
 	s.Applied.WrittenByteCount += uint64(len(pairs))

@@ -47,6 +47,8 @@ type State struct {
 	History  *history.History
 	Load     LoadSample
 	lookups  map[string][]*Lookup // of a leader, by watched key
+	// watchedWrites is nil unless a sweep is reading; see WatchWrites.
+	watchedWrites [][]byte
 
 	hasUnsavedRegionState bool
 	hasUnsavedAbsorbedIDs bool

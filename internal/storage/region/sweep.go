@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/mvcc"
 )
 
 // startSweep follows the rise of the floors by collect.
@@ -55,6 +56,22 @@ func (s *State) AdvanceSweep(resumeKey []byte) {
 		s.sweepQueue = s.sweepQueue[1:]
 	} else {
 		s.sweepQueue[0].Start = resumeKey
+	}
+}
+
+// WatchWrites records the engine keys of the versions that are written until the next TakeWatchedWrites.
+func (s *State) WatchWrites() { s.watchedWrites = [][]byte{} }
+
+// TakeWatchedWrites ends the effect of WatchWrites.
+func (s *State) TakeWatchedWrites() (engineKeys [][]byte) {
+	engineKeys, s.watchedWrites = s.watchedWrites, nil
+	return engineKeys
+}
+
+// observeWrite follows each version that the log writes.
+func (s *State) observeWrite(key []byte, timestamp kv.Timestamp) {
+	if s.outdateLookups(key); s.watchedWrites != nil {
+		s.watchedWrites = append(s.watchedWrites, mvcc.GetEngineKey(key, timestamp))
 	}
 }
 

@@ -199,7 +199,7 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 	commit := history.Commit{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes, GroupVersions: prepare.GroupVersions}
 	for write, writeTimestamp := range commit.ListVersions() {
 		mvcc.Put(&s.disk.Deferred, write, writeTimestamp)
-		s.outdateLookups(write.Key)
+		s.observeWrite(write.Key, writeTimestamp)
 		s.countWrite(write.Key, len(write.Key)+cmp.Or(len(write.Value), deleteWeight))
 		s.recordExpiry(write, timestamp)
 		if commit.LastKey = write.Key; commit.FirstKey == nil {

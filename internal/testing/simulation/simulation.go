@@ -139,6 +139,9 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second, MergeDelay: choose(w, 0, 500*time.Millisecond)},
 	}
 	tuning.SnapshotPieceBytes, tuning.MaxBucketBytes = tuning.SnapshotChunkBytes, uint64(tuning.SnapshotChunkBytes)
+	if tuning.VersionRetention == time.Second {
+		tuning.MinRangeDeletionCount = 2
+	}
 	return tuning
 }
 
