@@ -79,6 +79,8 @@ func newChaosCommand() *cobra.Command {
 	flags.Float64Var(&options.Slow.CPUFraction, "slow-cpu", 0.25, "fraction of its earlier CPU use that a slow node keeps")
 	flags.Float64Var(&options.Slow.MegabitsPerSecond, "slow-link", 8, "Mbit/s of a slow link, each way")
 	flags.Float64Var(&options.Slow.LossFraction, "packet-loss", 0.1, "fraction of the packets that a lossy link drops, each way")
+	flags.BoolVar(&options.FollowsChanges, "follow-changes", false, "also check a change stream and a continuous backup, which are killed at random")
+	flags.StringVar(&options.BackupLocation, "backup-location", "", "with --follow-changes: an empty directory, or s3://BUCKET/PREFIX with READSET_S3_ENDPOINT")
 	flags.BoolVar(&options.AllowsLateUpdates, "allow-late-updates", false, "with --urls: your faults make a majority unreachable, so the 2 s limit does not apply")
 	command.MarkFlagsMutuallyExclusive("urls", "faults")
 	return command

@@ -31,6 +31,8 @@ const (
 
 	// A run that fails a zone has this many, each with two storage nodes.
 	chaosZoneCount = 3
+	// restoredTimeCount is the number of times of a continuous backup that are restored.
+	restoredTimeCount = 10
 )
 
 // ChaosOptions configures RunChaos.
@@ -45,6 +47,9 @@ type ChaosOptions struct {
 	Slow           SlowOptions
 	// HAProxyAlgorithm, unless it is empty, puts HAProxy between the clients and the servers. See testbed.Cluster.StartHAProxy.
 	HAProxyAlgorithm string
+	// FollowsChanges runs a testbed.Follower beside the faults, whose backup is at BackupLocation unless that is empty.
+	FollowsChanges bool
+	BackupLocation string
 	// AllowsLateUpdates is for a run with Options.URLs in which a majority is lost on purpose.
 	AllowsLateUpdates bool
 }
@@ -132,6 +137,9 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	if options.HAProxyAlgorithm != "" && len(options.URLs) > 0 {
 		return nil, errors.New("--haproxy cannot be combined with --urls; start your own proxy")
 	}
+	if options.FollowsChanges && len(options.URLs) > 0 || options.BackupLocation != "" && !options.FollowsChanges {
+		return nil, errors.New("--follow-changes cannot be combined with --urls, and --backup-location needs --follow-changes")
+	}
 	if err := options.Slow.validate(); err != nil {
 		return nil, err
 	}
@@ -156,7 +164,7 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 		}
 		c.steadyIndex = steady.windowIndex
 		// The history up to a failed recovery is still worth checking.
-		faultErr := c.injectFaults(ctx)
+		faultErr := c.injectFaultsBesideFollower(ctx)
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
@@ -181,6 +189,26 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 // NeedsOwnNetwork reports whether the run filters packets, and so must be inside testbed.RunInOwnNetwork.
 func (o ChaosOptions) NeedsOwnNetwork() bool {
 	return len(o.URLs) == 0 && slices.ContainsFunc(findFaults(o.Faults), func(f fault) bool { return f.cutsLinks })
+}
+
+func (c *chaos) injectFaultsBesideFollower(ctx context.Context) error {
+	if !c.options.FollowsChanges {
+		return c.injectFaults(ctx)
+	}
+	follower, err := c.cluster.StartFollower(ctx, c.options.BackupLocation)
+	if err != nil {
+		return err
+	}
+	defer follower.Stop()
+	if err := c.injectFaults(ctx); err != nil {
+		return err
+	}
+	backups, err := follower.Finish(ctx, restoredTimeCount)
+	if err == nil {
+		c.backups = append(c.backups, backups...)
+		c.Logger.Info("the export and the stream equal a later export", "kill_count", follower.KillCount.Load())
+	}
+	return err
 }
 
 func (c *chaos) injectFaults(ctx context.Context) error {

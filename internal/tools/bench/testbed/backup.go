@@ -13,10 +13,11 @@ const restoredNodeCount = 4
 
 var backupTimestampPattern = regexp.MustCompile(`as of timestamp (\d+)`)
 
-// Backup is a directory that the command backup has written.
+// Backup is a state that the command backup has written.
 type Backup struct {
 	Timestamp uint64
-	directory string
+	location  string
+	nodeCount int // of the cluster that restores it
 }
 
 func (c *Cluster) getJoinFlag() string {
@@ -26,28 +27,32 @@ func (c *Cluster) getJoinFlag() string {
 // TakeBackup backs the running cluster up.
 func (c *Cluster) TakeBackup(ctx context.Context) (backup Backup, err error) {
 	c.backupCount++
-	backup.directory = c.local.GetPath(fmt.Sprint("backup-", c.backupCount))
-	output, err := c.runCommand(ctx, "backup", backup.directory, c.getJoinFlag())
+	backup.location, backup.nodeCount = c.local.GetPath(fmt.Sprint("backup-", c.backupCount)), restoredNodeCount
+	output, err := c.runCommand(ctx, "backup", backup.location, c.getJoinFlag())
 	if err != nil {
 		return backup, err
 	}
+	backup.Timestamp, err = parseBackupTimestamp(output)
+	return backup, err
+}
+
+func parseBackupTimestamp(output []byte) (uint64, error) {
 	match := backupTimestampPattern.FindSubmatch(output)
 	if match == nil {
-		return backup, fmt.Errorf("the output of readset backup names no timestamp: %s", output)
+		return 0, fmt.Errorf("the output of the command names no timestamp: %s", output)
 	}
-	backup.Timestamp, err = strconv.ParseUint(string(match[1]), 10, 64)
-	return backup, err
+	return strconv.ParseUint(string(match[1]), 10, 64)
 }
 
 // RestoreBackup starts another cluster that holds the backup's data and accepts the same credentials.
 func (c *Cluster) RestoreBackup(ctx context.Context, backup Backup) (*Cluster, error) {
 	options := c.options
-	options.DataDirectory, options.StorageNodeCount, options.ServerCount = backup.directory+"-restored", restoredNodeCount, 0
+	options.DataDirectory, options.StorageNodeCount, options.ServerCount = c.local.GetPath(fmt.Sprint("restored-", backup.Timestamp)), backup.nodeCount, 0
 	empty, err := startProcesses(ctx, options, c.Credentials)
 	if err != nil {
 		return nil, err
 	}
-	_, err = empty.runCommand(ctx, "restore", backup.directory, empty.getJoinFlag())
+	_, err = empty.runCommand(ctx, "restore", backup.location, "--at", fmt.Sprint(backup.Timestamp), empty.getJoinFlag())
 	empty.Stop()
 	if err != nil {
 		return nil, err

@@ -230,11 +230,15 @@ func (c *Cluster) CrashAndRestart(ctx context.Context, nodes ...*Node) error {
 }
 
 // runCommand runs the readset command line as the admin, and returns its standard output.
+func (c *Cluster) newCommand(ctx context.Context, arguments ...string) (_ *exec.Cmd, diagnostics *bytes.Buffer) {
+	command := exec.CommandContext(ctx, c.command[0], slices.Concat(c.command[1:], arguments)...)
+	diagnostics = &bytes.Buffer{}
+	command.Env, command.Stderr = append(os.Environ(), "READSET_ADMIN_TOKEN="+c.Credentials.AdminToken), diagnostics
+	return command, diagnostics
+}
+
 func (c *Cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.command[0], append(c.command[1:], arguments...)...)
-	command.Env = append(os.Environ(), "READSET_ADMIN_TOKEN="+c.Credentials.AdminToken)
-	var diagnostics bytes.Buffer
-	command.Stderr = &diagnostics
+	command, diagnostics := c.newCommand(ctx, arguments...)
 	output, err := command.Output()
 	if err != nil {
 		return nil, fmt.Errorf("readset %s: %w: %s", arguments[0], err, diagnostics.Bytes())
