@@ -11,6 +11,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -44,6 +45,21 @@ func TestVersionsFromBeforeASplitAreCollected(t *testing.T) {
 		}
 		c.splitAt("m")
 		c.waitUntil("one version is left", time.Minute, func() bool { return c.countKeys(0, 'd') == 1 })
+	})
+}
+
+func TestRangeDeletionOfASweepKeepsAKeyThatIsWrittenDuringItsScan(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second, MinRangeDeletionCount: 2}, func(c *testCluster) {
+		c.write("old", "a", "z")
+		c.write("", "a", "z")
+		store := c.nodes[0].engine
+		store.slowSpan, store.stallEndTime = mvcc.GetEngineSpan(kv.Span{Start: []byte("z")}), c.host.Now()+8*time.Second
+		c.sleep(7 * time.Second)
+		c.write("new", "m")
+		c.sleep(600 * time.Millisecond) // until each replica has written it
+		require.Equal(t, 5, c.countKeys(0, 'd'), "the sweep has yet to end its scan")
+		c.waitUntil("the deleted keys are swept", time.Minute, func() bool { return c.countKeys(0, 'd') <= 1 })
+		require.Equal(t, 1, c.countKeys(0, 'd'))
 	})
 }
 

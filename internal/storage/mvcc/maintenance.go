@@ -100,9 +100,15 @@ func (g *Garbage) addGap(index int) {
 	}
 }
 
+// Deleter is the part of engine.Batch that deletes.
+type Deleter interface {
+	Delete(key []byte)
+	DeleteRange(lower, upper []byte)
+}
+
 // Delete adds the deletion of the garbage to batch. A run of at least minRangeCount adjacent versions takes one range deletion, unless one of
 // laterKeys lies in it. Those are the results of GetEngineKey for all versions that were written since the search for the garbage began.
-func (g *Garbage) Delete(batch engine.Batch, minRangeCount int, laterKeys [][]byte) {
+func (g *Garbage) Delete(batch Deleter, minRangeCount int, laterKeys [][]byte) {
 	start := 0
 	for index, end := range append(g.gapIndexes, len(g.EngineKeys)) {
 		run := g.EngineKeys[start:end]

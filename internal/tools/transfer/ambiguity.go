@@ -113,7 +113,7 @@ func isTotal(cells []string) bool {
 
 // holdsRows reports whether a record would be several complete rows without the quotes of this cell.
 func (s *recordShape) holdsRows(cell string, position int) bool {
-	if !strings.ContainsAny(cell, "\r\n") {
+	if strings.IndexByte(cell, '\n') < 0 && strings.IndexByte(cell, '\r') < 0 {
 		return false
 	}
 	var counts []int // of delimiters, by line

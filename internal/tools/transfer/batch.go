@@ -61,6 +61,7 @@ type recordBatch struct {
 // readBatch ends a batch by the file alone, so that a resumed import has the same batches under any schema.
 func readBatch(rows rowReader) (next recordBatch) {
 	next.start, next.readFraction = rows.getPosition()
+	next.records = make([]record, 0, batchRowCount)
 	for byteCount, lastLineNumber := 0, next.start.lineCount; len(next.records) < batchRowCount && byteCount < batchBytes && !next.isLast; {
 		current, err := rows.readRecord()
 		if next.isLast = err != nil; errors.Is(err, io.EOF) {
@@ -138,6 +139,9 @@ func encodeBatch(target *schema.Table, rows []row) (next batch, problems []probl
 		if len(next.lines)-start > maxLineBytes {
 			next.lines, problems = next.lines[:start], append(problems, newProblem(current.lineNumber, "the row exceeds the limit of %d bytes", table.MaxRowBytes))
 			continue
+		}
+		if start == 0 { // the other rows are probably alike
+			next.lines = slices.Grow(next.lines, min(len(next.lines)*len(rows)*9/8, 2*batchBytes))
 		}
 		next.lastRow = next.lines[start:]
 		next.lines, next.lineNumbers = append(next.lines, '\n'), append(next.lineNumbers, current.lineNumber)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -311,9 +312,26 @@ type lineEndReader struct {
 	hasUnquotedText bool
 }
 
+// copyPlainLine returns 0 unless a whole record is buffered, fits in buffer, and has no quote or lone CR. It then does what Read
+// would do, but much faster.
+func (r *lineEndReader) copyPlainLine(buffer []byte) int {
+	available, _ := r.input.Peek(min(len(buffer), r.input.Buffered()))
+	line := available[:bytes.IndexByte(available, '\n')+1]
+	text := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+	if r.isQuoted || r.isCRDue || r.recordBytes > 0 || len(line) == 0 || bytes.IndexByte(text, '"') >= 0 || bytes.IndexByte(text, '\r') >= 0 {
+		return 0
+	}
+	r.recordBytes, r.lineCount, r.hasUnquotedText = len(line), r.lineCount+1, true // which matters only beside a quoted cell
+	count, _ := r.input.Discard(copy(buffer, line))
+	return count
+}
+
 func (r *lineEndReader) Read(buffer []byte) (int, error) {
 	if r.recordBytes > maxLineBytes {
 		return 0, fmt.Errorf("the next row exceeds the limit of %d bytes; it may have an unclosed quote", maxLineBytes)
+	}
+	if count := r.copyPlainLine(buffer); count > 0 {
+		return count, nil
 	}
 	for count := range buffer {
 		if r.isCRDue {

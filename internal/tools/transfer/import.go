@@ -23,7 +23,9 @@ import (
 const (
 	batchRowCount   = 1000
 	batchBytes      = 1 << 20
-	maxRequestCount = 32 // in flight; the server runs as many as its clients can bear
+	maxRequestCount = 48 // in flight; the server runs as many as its clients can bear
+	// A large file is written in transactions of up to maxWrittenRowCount rows, since other commits wait behind each.
+	maxWrittenRowCount = 250
 	// minSpreadBytes is the size of rows from which they get regions of their own.
 	minSpreadBytes = 32 << 20
 

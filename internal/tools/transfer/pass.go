@@ -198,6 +198,9 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 }
 
 func (p *importPass) postBatch(ctx context.Context, rows batch) (bulk.ImportResult, error) {
+	if !p.isCheck() && len(p.checked.survey.sections) > 1 && len(rows.lineNumbers) > maxWrittenRowCount {
+		return bulk.ImportResult{}, protocol.NewError(errorcode.LimitExceeded, "the rows exceed the count of %d", maxWrittenRowCount)
+	}
 	if len(rows.lines) > maxLineBytes+1 {
 		return bulk.ImportResult{}, protocol.NewError(errorcode.LimitExceeded, "the rows exceed %d bytes", maxLineBytes)
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// maxRemovalCPUFraction bounds the CPU time that removes a row, against that which inserted it.
 	maxRemovalCPUFraction = 0.1
-	// expiryIdleDuration is the period before the expiry, whose CPU use is subtracted from that of the removal.
+	// expiryIdleDuration is that of the periods before and after the removal. The lower of their CPU uses is subtracted from that of the removal.
 	expiryIdleDuration = 20 * time.Second
 )
 
@@ -51,8 +51,9 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*ExpiryReport, error
 		waitErr := sleep(ctx, remaining)
 		before, beforeErr := r.measureSteadyPeriod(ctx, expiryIdleDuration)
 		removal, removalErr := r.measureProfiledPeriod(ctx, "removal", options.Duration)
+		after, afterErr := r.measureSteadyPeriod(ctx, expiryIdleDuration)
 		// finish needs traffic to stop.
-		if err := errors.Join(waitErr, beforeErr, removalErr, r.rampUp(ctx)); err != nil {
+		if err := errors.Join(waitErr, beforeErr, removalErr, afterErr, r.rampUp(ctx)); err != nil {
 			return nil, err
 		}
 		findings, err := r.finish(ctx)
@@ -61,10 +62,11 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*ExpiryReport, error
 		}
 		rowCount := r.fleet.DistrictCount * workload.TruckCount * r.fleet.CheckpointsPerTruck
 		convert := func(seconds float64) float64 { return divide(1e6*seconds, float64(rowCount)) }
+		idleCores := min(before.getCPUSeconds()/before.getSeconds(), after.getCPUSeconds()/after.getSeconds()) // either may include compactions
 		report := &ExpiryReport{
 			Setup: r.setup, Verdict: r.makeVerdict(findings), RowCount: rowCount,
 			InsertMicroseconds: convert(inserted.Storage.CPUSeconds + inserted.Servers.CPUSeconds), StorageInsertMicroseconds: convert(inserted.Storage.CPUSeconds),
-			RemovalMicroseconds: convert(max(0, removal.getCPUSeconds()-before.getCPUSeconds()/before.getSeconds()*removal.getSeconds())),
+			RemovalMicroseconds: convert(max(0, removal.getCPUSeconds()-idleCores*removal.getSeconds())),
 			DiskBefore:          toMebibytes(removal.start.usage.RowBytes), DiskAfter: toMebibytes(removal.end.usage.RowBytes),
 		}
 		if report.RemovalMicroseconds > maxRemovalCPUFraction*report.InsertMicroseconds {
