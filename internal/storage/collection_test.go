@@ -50,13 +50,16 @@ func TestVersionsFromBeforeASplitAreCollected(t *testing.T) {
 
 func TestRangeDeletionOfASweepKeepsAKeyThatIsWrittenDuringItsScan(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second, MinRangeDeletionCount: 2}, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
 		c.write("old", "a", "z")
 		c.write("", "a", "z")
 		store := c.nodes[0].engine
-		store.slowSpan, store.stallEndTime = mvcc.GetEngineSpan(kv.Span{Start: []byte("z")}), c.host.Now()+8*time.Second
-		c.sleep(7 * time.Second)
-		c.write("new", "m")
-		c.sleep(600 * time.Millisecond) // until each replica has written it
+		store.slowSpan, store.stepTime = mvcc.GetEngineSpan(kv.Span{Start: []byte("z")}), 100*time.Millisecond
+		for store.slowMoveCount == 0 {
+			c.sleep(10 * time.Millisecond)
+		}
+		c.writeWithoutRecord("new", "m")
+		require.Equal(t, "new", c.read("m"))
 		require.Equal(t, 5, c.countKeys(0, 'd'), "the sweep has yet to end its scan")
 		c.waitUntil("the deleted keys are swept", time.Minute, func() bool { return c.countKeys(0, 'd') <= 1 })
 		require.Equal(t, 1, c.countKeys(0, 'd'))

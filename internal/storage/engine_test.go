@@ -16,6 +16,7 @@ type testEngine struct {
 	// Each move of an iterator to a key of slowSpan takes stepTime, and none ends before stallEndTime.
 	slowSpan               kv.Span
 	stepTime, stallEndTime time.Duration
+	slowMoveCount          int // that have begun
 	// stallsWrites makes a write to slowSpan wait for stallEndTime too.
 	stallsWrites bool
 	// setTime is what a batch takes for each pair, and ingestTime what an ingestion takes.
@@ -89,6 +90,7 @@ func (i *testIterator) SeekPrefixGE(key []byte) bool { return i.SeekGE(key) }
 
 func (i *testIterator) chargeMove(isValid bool) bool {
 	if e := i.engine; isValid && e.slowSpan.Contains(i.Key()) {
+		e.slowMoveCount++
 		e.sleep(e.stallEndTime - e.host.Now())
 		if i.unchargedTime += e.stepTime; i.unchargedTime >= time.Millisecond {
 			e.sleep(i.unchargedTime)
