@@ -32,6 +32,7 @@ func (p *Pool) RunAsGuest(receive, replace func()) (isReplaced bool) {
 	}
 	p.guest, p.busy = guest{w, now, replace}, append(p.busy, w)
 	p.counts[running]++
+	p.guestInterval, p.lastGuestTime = p.guestInterval+(now-p.lastGuestTime-p.guestInterval)/16, now
 	p.armCheck()
 	p.mutex.Unlock()
 
@@ -47,6 +48,10 @@ func (p *Pool) RunAsGuest(receive, replace func()) (isReplaced bool) {
 	}
 	p.removeWorker(w)
 	p.startWorkerIfLate(p.host.Now())
+	// Frequent guests share a check. For a rare guest, it would only be a second wake-up.
+	if p.guestInterval > LongJobTime && len(p.busy) == 0 && p.root.queuedCount == 0 && p.isCheckPending && p.checkTimer.Stop() {
+		p.isCheckPending = false
+	}
 	return isReplaced
 }
 

@@ -69,6 +69,9 @@ type Pool struct {
 
 	guest            guest
 	spareGuestWorker *Worker
+	guestInterval    time.Duration // the mean time between two guests
+	lastGuestTime    time.Duration
+	checkTimer       host.Timer
 
 	isStarting, isCheckPending, isClosed bool
 	closed                               host.Signal
@@ -154,7 +157,7 @@ func (p *Pool) startWorkerIfLate(now time.Duration) {
 func (p *Pool) armCheck() {
 	if !p.isCheckPending && !p.isClosed {
 		p.isCheckPending = true
-		p.host.AfterFunc(LongJobTime, p.checkWorkers)
+		p.checkTimer = p.host.AfterFunc(LongJobTime, p.checkWorkers)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -68,8 +69,17 @@ func (p *Poller) appendEvents(events []Event, timeout time.Duration) ([]Event, e
 
 func collectEvents(instance int, events []unix.EpollEvent, timeout time.Duration) (int, error) {
 	for {
-		if count, err := unix.EpollWait(instance, events, int(timeout.Milliseconds())); !errors.Is(err, unix.EINTR) {
-			return count, err
+		var count uintptr
+		var errno syscall.Errno
+		if timeout == 0 { // see transfer
+			count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		} else {
+			count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeout.Milliseconds()), 0, 0)
+		}
+		if errno == 0 {
+			return int(count), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
 		}
 	}
 }

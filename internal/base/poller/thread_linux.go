@@ -17,21 +17,26 @@ const (
 	yieldInterval     = 5 * time.Millisecond
 )
 
+// meanWaitCount is about the number of waits in waitHabit.meanTime.
+const meanWaitCount = 16
+
 // threadWaiterCount is the number of goroutines that hold a processor while they wait.
 var threadWaiterCount atomic.Int32
 
 // waitHabit lets a goroutine that is woken often wait in a system call, where it keeps its thread and its processor. The kernel then
 // wakes just that thread. The runtime would wake two or three, of which the others only search for work.
-// After a long wait, or if half of the processors are held in this way, the goroutine waits in the runtime.
+// Such a call also wakes the runtime's monitor thread, so a goroutine with long waits makes none. Nor does any goroutine while half
+// of the processors are held in this way.
 type waitHabit struct {
-	wasShort  bool // the last wait
+	meanTime  time.Duration // of the recent waits
 	yieldTime time.Time
 }
 
 // wait calls waitInRuntime unless waitOnThread, which must end after threadWaitTimeout, has reported an event.
 func (h *waitHabit) wait(waitOnThread func() bool, waitInRuntime func()) {
 	startTime := time.Now()
-	if h.wasShort {
+	defer func() { h.meanTime += (time.Since(startTime) - h.meanTime) / meanWaitCount }()
+	if h.meanTime < threadWaitTimeout/2 {
 		if startTime.Sub(h.yieldTime) >= yieldInterval {
 			h.yieldTime = startTime
 			runtime.Gosched()
@@ -42,7 +47,6 @@ func (h *waitHabit) wait(waitOnThread func() bool, waitInRuntime func()) {
 		}
 	}
 	waitInRuntime()
-	h.wasShort = time.Since(startTime) < threadWaitTimeout
 }
 
 // The operations of futex(2), with FUTEX_PRIVATE_FLAG.
