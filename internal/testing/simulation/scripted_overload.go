@@ -72,13 +72,14 @@ func runStorageOverload(w *world) {
 	load := &retryingLoad{world: w}
 	load.offerForOneSecond(storageCapacity)
 	timePerByte = time.Second / time.Duration(byteCount)
-	rate, commitCount := choose(w, 2, 5)*storageCapacity, 0
-	for range overloadSecondCount {
+	rate, commitCount, secondCount := choose(w, 2, 5)*storageCapacity, 0, 0
+	// Batches need fewer bytes for a commit, so the backlog at the lower rate may take longer to reach a refusal.
+	for ; secondCount < overloadSecondCount || secondCount < overloadSecondCount+2 && load.retryCount == 0; secondCount++ {
 		goodput := load.offerForOneSecond(rate)
 		w.logger.Info("storage overload", "offered", rate, "goodput", goodput, "retries", load.retryCount, "queue", drainTime-w.PeekTime())
 		commitCount += goodput
 	}
-	if goodput := commitCount / overloadSecondCount; 100*goodput < minGoodputPercent*storageCapacity {
+	if goodput := commitCount / secondCount; 100*goodput < minGoodputPercent*storageCapacity {
 		w.fail("of %d mutations a second, %d committed; the capacity is %d", rate, goodput, storageCapacity)
 	}
 	if slices.ContainsFunc(existing, func(u *subscription) bool { return len(u.record.StaleTimes) > 0 }) {
