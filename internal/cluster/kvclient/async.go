@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -10,8 +11,29 @@ import (
 // it. If anything else happens first, it gets a task of its own, which continues as Commit does.
 type startedCommit struct {
 	commit
-	done   func(kv.CommitResult, error)
-	result kv.CommitResult
+	done        func(kv.CommitResult, error)
+	callTimeout time.Duration
+	result      kv.CommitResult
+}
+
+// commitQueue holds the calls of StartCommit until the next flush. The workers of a server thus do not wait for the endpoint's mutex, and
+// one task starts their commits together.
+type commitQueue struct {
+	mutex   sync.Mutex
+	commits []*startedCommit
+}
+
+func (q *commitQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.commits) == 0
+}
+
+func (q *commitQueue) takeCommits() (commits []*startedCommit) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	commits, q.commits = q.commits, nil
+	return commits
 }
 
 // StartCommit implements kv.Store.
@@ -21,16 +43,33 @@ func (c *committer) StartCommit(transaction *kv.Transaction, timeout time.Durati
 		done(kv.CommitResult{}, err)
 		return
 	}
-	operation := c.beginOperation(timeout)
-	defer c.mutex.Unlock()
-	c.router.requireRoutes()
-	started := &startedCommit{commit: commit{attempt: attempt{operation: operation, committer: c}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}, done: done}
-	operation.started = started
-	if !c.isClosed && !c.mayBeLegacy(transaction.Requests) {
-		started.startAttempt()
+	started := &startedCommit{commit: commit{attempt: attempt{committer: c}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}, done: done, callTimeout: timeout}
+	c.queued.mutex.Lock()
+	defer c.queued.mutex.Unlock()
+	c.queued.commits = append(c.queued.commits, started)
+}
+
+func (c *committer) flushQueuedCommits() {
+	if c.queued.isEmpty() {
+		return
 	}
-	if !started.isSent {
-		started.continueOnTask()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startQueuedCommits()
+}
+
+// startQueuedCommits requires the mutex.
+func (c *committer) startQueuedCommits() {
+	for _, started := range c.queued.takeCommits() {
+		c.router.requireRoutes()
+		started.operation = c.addOperation(started.callTimeout)
+		started.started = started
+		if !c.isClosed && !c.mayBeLegacy(started.transaction.Requests) {
+			started.startAttempt()
+		}
+		if !started.isSent {
+			started.continueOnTask()
+		}
 	}
 }
 

@@ -69,6 +69,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c.committer = newCommitter(c.dispatcher, c.stampSource, c.feed, options)
 	c.admin = &admin{dispatcher: c.dispatcher, stamps: c.stampSource}
 	c.flusher = batch.NewFlusher(h, func() {
+		c.flushQueuedCommits()
 		c.oracle.Flush(h.Now())
 		c.outbox.Flush()
 	})

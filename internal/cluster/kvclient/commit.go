@@ -44,6 +44,7 @@ type committer struct {
 	maxPartItemCount, maxListedParticipantCount int
 	// extraPrepareTimeouts has the nodes that answer slowly. A timeout shrinks when its node is fast again.
 	extraPrepareTimeouts map[*node]time.Duration
+	queued               commitQueue
 	finishedCommits      []*startedCommit // their callers are told once the mutex is released
 }
 

@@ -69,6 +69,11 @@ type request struct {
 
 func (d *dispatcher) beginOperation(timeout time.Duration) *operation {
 	d.mutex.Lock()
+	return d.addOperation(timeout)
+}
+
+// addOperation requires the mutex.
+func (d *dispatcher) addOperation(timeout time.Duration) *operation {
 	var begun *operation
 	if last := len(d.idleOperations) - 1; last >= 0 {
 		begun, d.idleOperations = d.idleOperations[last], d.idleOperations[:last]

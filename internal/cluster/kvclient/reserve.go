@@ -15,6 +15,7 @@ func (c *committer) Reserve(transaction *kv.Transaction, duration, timeout time.
 	keys := extractKeys(transaction)
 	operation := c.beginOperation(timeout)
 	defer operation.end()
+	c.startQueuedCommits() // the end of a reservation must not overtake the commit that it was for
 	c.router.requireRoutes()
 	reservation := c.planTransaction(keys, nil)
 	for ; reservation.problem != "" && duration > 0; reservation = c.planTransaction(keys, nil) {
