@@ -99,11 +99,19 @@ func (c *cluster) findBestCopyset(r *region) (best *copyset, bestGain float64) {
 	return best, bestGain
 }
 
+// findDedicatedOracle returns the store of the oracle if that should lead nothing else, and otherwise nil.
+func (c *cluster) findDedicatedOracle() *store {
+	if len(c.stores) < dedicatedOracleStoreCount || len(c.regions) == 0 || c.regions[0].report.Region.Id != wire.SystemRegionID {
+		return nil
+	}
+	return c.regions[0].leader
+}
+
 // balanceLeaders takes every leadership from stores that are not usable, and evens out the rest.
 func (c *cluster) balanceLeaders() {
 	margin := c.getMargin(c.totalWeight)
-	if len(c.stores) >= dedicatedOracleStoreCount && len(c.regions) > 0 && c.regions[0].report.Region.Id == wire.SystemRegionID && c.regions[0].leader != nil {
-		c.regions[0].leader.leaderLoad += c.totalWeight
+	if oracle := c.findDedicatedOracle(); oracle != nil {
+		oracle.leaderLoad += c.totalWeight
 	}
 	for index := range c.regions {
 		r := &c.regions[index]

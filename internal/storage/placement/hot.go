@@ -37,6 +37,11 @@ func (c *cluster) isAboutToSplit(r *region) bool {
 }
 
 func (c *cluster) spreadHotRegions() {
+	if oracle := c.findDedicatedOracle(); oracle != nil {
+		for index := range c.regions { // more than any other store can have
+			oracle.hotRates.led += 2 * c.regions[index].getHotRate()
+		}
+	}
 	var unmoved []*region
 	for index := range c.regions {
 		r := &c.regions[index]

@@ -290,6 +290,18 @@ func TestHotLeadersSpreadThroughAPairOfTransfers(t *testing.T) {
 	require.EqualValues(t, 1, slices.Max(slices.Collect(maps.Values(m.countLeaders()))))
 }
 
+func TestDedicatedOracleLeadsNoHotRegion(t *testing.T) {
+	m := newSettledModel(t, threeZones, dedicatedOracleStoreCount+2, 140)
+	for _, report := range m.view.Regions[1:] {
+		m.writeRates[report.Region.Id] = 2000
+	}
+	m.writeRateNoise = 0.2
+	for range 3 * time.Minute / planInterval {
+		m.step()
+	}
+	require.EqualValues(t, 1, m.countLeaders()[m.view.Regions[0].LeaderStoreId])
+}
+
 func TestLargeHotRegionMaySplitBeforeItIsCopied(t *testing.T) {
 	m := newSettledModel(t, oneZone, 3, 3)
 	m.addStore("")
