@@ -92,7 +92,7 @@ type IntentFrame struct {
 	From           uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To             *FencedStamp           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`                                               // its catalog version is that of all the intents
 	Intents        []byte                 `protobuf:"bytes,3,opt,name=intents,proto3" json:"intents,omitempty"`                                     // kv.PackedIntents
-	OmittedIndexes []byte                 `protobuf:"bytes,4,opt,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"` // a kv.IndexSet of the request's unread_indexes that had intents
+	OmittedIndexes []byte                 `protobuf:"bytes,4,opt,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"` // a kv.IndexSet of the request's unread_indexes that may have had intents
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

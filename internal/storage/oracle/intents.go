@@ -15,6 +15,8 @@ const (
 	minChunkCount = 8
 	// maxFollowerCount bounds the requests that wait for a frame. Each process has one.
 	maxFollowerCount = 1 << 12
+	// maxViewCount bounds the filtered copies of a chunk. The servers of an app read the same indexes, and further followers get all intents.
+	maxViewCount = 4
 )
 
 // intentLog holds every intent in (floor, last].
@@ -31,11 +33,30 @@ type intentLog struct {
 // intentChunk holds the intents from the previous chunk up to last, which have one catalog version. It only grows,
 // so a frame shares its memory.
 type intentChunk struct {
-	last       kv.Stamp
+	last kv.Stamp
+	intentList
+	indexes kv.IndexSet // that have an intent
+	views   []*chunkView
+}
+
+// intentList is in timestamp order.
+type intentList struct {
 	intents    kv.PackedIntents
 	timestamps []kv.Timestamp
-	offsets    []int32     // in intents, parallel to timestamps
-	indexes    kv.IndexSet // that have an intent
+	offsets    []int32 // in intents, parallel to timestamps
+}
+
+func (l *intentList) append(timestamp kv.Timestamp, spans kv.PackedSpans) {
+	l.timestamps, l.offsets = append(l.timestamps, timestamp), append(l.offsets, int32(len(l.intents)))
+	l.intents = l.intents.Append(timestamp, spans)
+}
+
+// findAbove returns the intents above timestamp, which share the memory of the list.
+func (l *intentList) findAbove(timestamp kv.Timestamp) kv.PackedIntents {
+	if index, _ := slices.BinarySearch(l.timestamps, timestamp+1); index < len(l.offsets) {
+		return slices.Clip(l.intents[l.offsets[index]:])
+	}
+	return nil
 }
 
 type follower struct {
@@ -65,6 +86,9 @@ func (l *intentLog) addChunk() {
 	added := &intentChunk{}
 	if count := len(l.chunks); count > 0 {
 		previous := l.chunks[count-1]
+		if count > 1 {
+			l.chunks[count-2].views = nil // most followers have passed that chunk
+		}
 		byteCount, intentCount := len(previous.intents)*9/8, len(previous.offsets)*9/8
 		added.intents, added.timestamps, added.offsets = make(kv.PackedIntents, 0, byteCount), make([]kv.Timestamp, 0, intentCount), make([]int32, 0, intentCount)
 	}
@@ -78,8 +102,7 @@ func (l *intentLog) append(spans kv.PackedSpans) {
 	}
 	chunk := l.chunks[len(l.chunks)-1]
 	offset := len(chunk.intents)
-	chunk.timestamps, chunk.offsets = append(chunk.timestamps, l.last.Timestamp), append(chunk.offsets, int32(offset))
-	chunk.intents = chunk.intents.Append(l.last.Timestamp, spans)
+	chunk.append(l.last.Timestamp, spans)
 	l.byteCount += len(chunk.intents) - offset
 	for span := range spans.All() {
 		if slot, isFound := kv.FindIndexSlot(span); isFound {
@@ -112,32 +135,46 @@ func (l *intentLog) newFrame(f follower, fence kv.Timestamp) *wire.IntentFrame {
 	from := max(f.from, l.floor)
 	chunk := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from })]
 	frame := &wire.IntentFrame{From: from, To: &wire.FencedStamp{Timestamp: chunk.last.Timestamp, CatalogVersion: chunk.last.CatalogVersion, Fence: fence}}
-	if index, _ := slices.BinarySearch(chunk.timestamps, from+1); index < len(chunk.offsets) {
-		frame.Intents = slices.Clip(chunk.intents[chunk.offsets[index]:])
-	}
-	if chunk.indexes.Overlaps(&f.unread) {
-		omitIndexes(frame, &f.unread)
+	if view := chunk.getView(&f.unread); view != nil {
+		frame.Intents, frame.OmittedIndexes = view.findAbove(from), view.omitted.Encode()
+	} else {
+		frame.Intents = chunk.findAbove(from)
 	}
 	return frame
 }
 
-// omitIndexes replaces the intents of frame by a copy without the spans of unread.
-func omitIndexes(frame *wire.IntentFrame, unread *kv.IndexSet) {
-	var omitted kv.IndexSet
-	var kept kv.PackedIntents
-	var keptSpans kv.PackedSpans
-	for timestamp, spans := range kv.PackedIntents(frame.Intents).All() {
-		keptSpans = keptSpans[:0]
+// chunkView is a chunk without the spans of some indexes. The followers that read the same indexes share it.
+type chunkView struct {
+	intentList
+	unread, omitted kv.IndexSet
+	// scannedBytes is how much of the chunk it covers.
+	scannedBytes int
+}
+
+// getView returns the current view of the chunk without unread, or nil if a follower gets the chunk itself.
+func (c *intentChunk) getView(unread *kv.IndexSet) *chunkView {
+	index := slices.IndexFunc(c.views, func(view *chunkView) bool { return view.unread == *unread })
+	if index < 0 {
+		if !c.indexes.Overlaps(unread) || len(c.views) == maxViewCount {
+			return nil
+		}
+		index, c.views = len(c.views), append(c.views, &chunkView{unread: *unread})
+	}
+	view := c.views[index]
+	var kept kv.PackedSpans
+	for timestamp, spans := range c.intents[view.scannedBytes:].All() {
+		kept = kept[:0]
 		for span := range spans.All() {
 			if slot, isFound := kv.FindIndexSlot(span); isFound && unread.Contains(slot) {
-				omitted.Add(slot)
+				view.omitted.Add(slot)
 			} else {
-				keptSpans = keptSpans.Append(span)
+				kept = kept.Append(span)
 			}
 		}
-		if len(keptSpans) > 0 {
-			kept = kept.Append(timestamp, keptSpans)
+		if len(kept) > 0 {
+			view.append(timestamp, kept)
 		}
 	}
-	frame.Intents, frame.OmittedIndexes = kept, omitted.Encode()
+	view.scannedBytes = len(c.intents)
+	return view
 }

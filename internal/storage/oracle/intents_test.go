@@ -53,5 +53,15 @@ func TestFrameOmitsOnlyTheSpansWithinUnreadIndexes(t *testing.T) {
 	require.Equal(t, []byte(expected), frame.Intents)
 	require.Equal(t, expectedOmitted.Encode(), frame.OmittedIndexes)
 	require.EqualValues(t, 3, frame.To.Timestamp)
-	require.Empty(t, log.newFrame(follower{from: 2, unread: unread}, 0).OmittedIndexes)
+
+	log.advance(4, 0)
+	log.append(kv.PackedSpans(nil).Append(unreadKey).Append(readKey))
+	expected = kv.PackedIntents(nil).Append(4, kv.PackedSpans(nil).Append(readKey))
+	require.Equal(t, []byte(expected), log.newFrame(follower{from: 3, unread: unread}, 0).Intents)
+	for viewCount := 1; viewCount <= maxViewCount; viewCount++ {
+		unread.Add(byte(10 + viewCount))
+		frame = log.newFrame(follower{from: 3, unread: unread}, 0)
+		require.Equal(t, viewCount < maxViewCount, len(frame.Intents) == len(expected))
+		require.Equal(t, viewCount < maxViewCount, frame.OmittedIndexes != nil)
+	}
 }
