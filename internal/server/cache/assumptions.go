@@ -20,6 +20,7 @@ func (s *Snapshot) GetBeforeWrite(key []byte) ([]byte, error) {
 	readSetLength, assumedCount := len(s.GetReadSet()), len(s.assumedKeys)
 	s.isAssuming = s.options.CanAssumeAbsence
 	value, err := s.Get(key)
+	s.discardAbsence(key)
 	if s.isAssuming = false; len(s.assumedKeys) > assumedCount {
 		s.readSet = s.readSet[:readSetLength] // only a check by reading records the key
 	}
@@ -58,6 +59,9 @@ func (s *Snapshot) CheckAssumptions() error {
 		}
 		for batch := range slices.Chunk(keys, maxBatchKeyCount) {
 			s.loadKeys(slices.Clone(batch), false)
+			for _, key := range batch {
+				s.discardAbsence(key)
+			}
 			// This replaces an error of loadKeys, since a correct run might not have read the key that caused it.
 			if slices.ContainsFunc(batch, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
 				s.err = ErrWrongAssumption

@@ -124,7 +124,7 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 		e := newPointEntry(ranges[index].Span.Start, result, own.timestamp)
 		s.fetched[string(e.getKey(0))] = e.getValue(0)
 		s.fetchedBytes += len(e.getKey(0)) + len(e.getValue(0))
-		if s.isResolved(frontier, ranges[index].Span) {
+		if s.isResolved(frontier, ranges[index].Span) && !s.deferAbsence(e) {
 			entries = append(entries, e)
 		}
 	}

@@ -79,6 +79,12 @@ func (f *followedSpans) extendSlot(index int, span kv.Span) *followedBounds {
 	return extended
 }
 
+// followsIndex also reports true for a key outside the tables, whose intents are never skipped.
+func (f *followedSpans) followsIndex(key []byte) bool {
+	slot, isFound := kv.FindIndexSlot(kv.Span{Start: key})
+	return !isFound || f.slots[slot].Load() != nil
+}
+
 // GetUnreadIndexes implements kv.FeedFilter.
 func (f *followedSpans) GetUnreadIndexes() kv.IndexSet {
 	f.mutex.Lock()

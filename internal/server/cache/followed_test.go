@@ -73,6 +73,28 @@ func TestIndexIsSkippedUntilItIsRead(t *testing.T) {
 	require.Equal(t, []bool{true, false, false, true}, []bool{unread.Contains(1), unread.Contains(2), unread.Contains(3), unread.Contains(4)})
 }
 
+func TestInsertsDoNotMakeAServerFollowTheirIndex(t *testing.T) {
+	c, store := newScriptedCache(0)
+	stamp := kv.Stamp{Timestamp: store.Write(kv.Pair{Key: []byte("other"), Value: []byte("value")})}
+	c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{timestamp: stamp.Timestamp}})
+	prefetchedKey, checkedKey, assumedKey, readKey := newTableKey(1, 1), newTableKey(2, 1), newTableKey(3, 1), newTableKey(4, 1)
+	snapshot := c.NewSnapshot()
+	for range 2 {
+		snapshot.Begin(Options{At: stamp, Timeout: time.Second, CanAssumeAbsence: true})
+		require.NoError(t, snapshot.Prefetch([][]byte{prefetchedKey, readKey}))
+		for _, key := range [][]byte{prefetchedKey, assumedKey} {
+			_, _ = snapshot.GetBeforeWrite(key)
+		}
+		require.NoError(t, snapshot.CheckAssumptions())
+		snapshot.RestartWithoutAssumptions()
+		_, _ = snapshot.GetBeforeWrite(checkedKey)
+		snapshot.End()
+	}
+	unread := c.followed.GetUnreadIndexes()
+	require.Equal(t, []bool{true, true, true, false}, []bool{unread.Contains(1), unread.Contains(2), unread.Contains(3), unread.Contains(4)})
+	require.Equal(t, 2*3+1, store.GetReadCount(), "the key that was only read is cached")
+}
+
 func TestReadBelowASkippedTransactionIsNeitherCurrentNorCachedBeyondIt(t *testing.T) {
 	key := newTableKey(1, 5)
 	for name, read := range map[string]func(function.Snapshot) ([]byte, error){

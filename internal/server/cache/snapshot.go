@@ -78,6 +78,9 @@ type Snapshot struct {
 	runState
 	replay      replay
 	reservation reservation
+	// absences has the index in absentEntries of each key that deferAbsence has taken since the last End.
+	absences      map[string]int
+	absentEntries []entry
 
 	readSet ReadSet
 	added   ReadSet // the spans that the replay did not match
@@ -148,6 +151,7 @@ func (s *Snapshot) Begin(options Options) {
 // End drops the references to the rows that the run fetched, and its reservation of memory. The read set stays valid.
 func (s *Snapshot) End() {
 	s.cache.runMemory.release(&s.reservation)
+	s.installAbsences()
 	s.clearPrefetched()
 	clear(s.replay.predictions[:s.replay.count])
 	s.replay.count = 0
