@@ -138,5 +138,8 @@ func reportDeploy(options catalog.DeployOptions, report func(message string), de
 	default:
 		report("Deployed " + contents + ".")
 	}
+	for _, name := range deployment.PendingIndexes {
+		report("The index " + name + " is still being built.")
+	}
 	return nil
 }

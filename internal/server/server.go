@@ -158,6 +158,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		EngineErr:           quickjs.CheckBinary(),
 		CheckServing:        func() error { return cmp.Or(s.checkNotStopping(), authenticator.CheckReady()) },
 		BindSystemFunctions: dashboard.BindFunctions,
+		MayReadIndex:        typescript.MayReadIndex,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
 	s.folder = fold.New(fold.Config{

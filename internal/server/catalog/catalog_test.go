@@ -79,6 +79,7 @@ var bundles = map[string]*readset.App{
 	"plain":       newItemApp[item]("plain", "id"),
 	"plain2":      newItemApp[item]("plain2", "id"),
 	"indexed":     newItemApp[item]("indexed", "id", "rate"),
+	"indexed2":    newItemApp[item]("indexed2", "id", "rate"),
 	"integer":     newItemApp[integerItem]("integer", "id", "rate"),
 	"withoutNote": newItemApp[itemWithoutNote]("withoutNote", "id"),
 	"rekeyed":     newItemApp[item]("rekeyed", "rate"),

@@ -100,6 +100,12 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		err = c.monitorGoUpgrade(ctx, current, at, &step)
 		return step.describeProgress(), false, err
 	}
+	if current.record.IsHotfix {
+		if !c.canActivate(current, at) {
+			return Progress{}, false, nil
+		}
+		return Progress{}, true, c.activateHotfix(ctx, current)
+	}
 	err = c.transact(current, step.run)
 	violation, isViolation := errors.AsType[*table.RowViolation](err)
 	next := *current.record
@@ -143,7 +149,7 @@ func (c *Catalog) monitorGoUpgrade(ctx context.Context, current *program, at kv.
 	switch stallTime := c.stall.measure(at, strconv.AppendBool(slices.Clip(encoded), isWaiting)); {
 	case stallTime >= abandonDelay || stallTime >= takeoverDelay && !isWaiting:
 		reason := fmt.Sprintf("no server with Go version %q is left to continue the deploy; start one, and deploy again", next.Target.Go.Version)
-		next.Target, next.Refusal = nil, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
+		next.Target, next.IsHotfix, next.Refusal = nil, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
 	case stallTime < takeoverDelay || !next.IsEnforced:
 		return step.decodeProgress(encoded)
 	}

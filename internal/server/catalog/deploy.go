@@ -27,6 +27,8 @@ type Deployment struct {
 	Tables      []string `json:"tables"`
 	// Changes is empty for the first release of a cluster.
 	Changes []Change `json:"changes"`
+	// PendingIndexes are still being built, because the deploy was a hotfix.
+	PendingIndexes []string `json:"pendingIndexes,omitempty"`
 }
 
 // DeployOptions are the choices of the admin who deploys.
@@ -80,6 +82,9 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 	}
 	started := &rollout{
 		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
+	}
+	if c.MayReadIndex != nil {
+		started.mayReadIndex = func(name string) bool { return c.MayReadIndex(bundle, name) }
 	}
 	return started.run(ctx)
 }

@@ -49,6 +49,8 @@ type record struct {
 	Target *release `json:"target,omitzero"`
 	// IsEnforced means that the rows are ready, and that a write which violates Target now fails.
 	IsEnforced bool `json:"isEnforced,omitzero"`
+	// IsHotfix means that the code of Target becomes active before its schema; see hotfix.go.
+	IsHotfix bool `json:"isHotfix,omitzero"`
 	// Refusal says why the last target was abandoned.
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.

@@ -32,11 +32,16 @@ type rollout struct {
 	plan   func(current *program, at kv.Stamp) (release, error)
 	bundle Code      // of the release, or nil if it keeps the current one
 	chunks []kv.Pair // of bundle
+	// mayReadIndex is nil if the new code may read every index that it declares.
+	mayReadIndex func(name string) bool
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
 	needsPreload   bool
 	localStartTime time.Time
 
 	releaseID        uint64 // 0 until the release is the target or active
+	planned          release
+	isHotfix         bool
+	pendingIndexes   []string // that are being built when a hotfix is done
 	changes          []Change
 	hasProposed      bool
 	isDone           bool
@@ -62,6 +67,7 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	}
 	return Deployment{
 		ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes, Functions: r.deployed.Functions, Tables: r.deployed.Tables,
+		PendingIndexes: r.pendingIndexes,
 	}, nil
 }
 
@@ -104,13 +110,15 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	switch stored := current.record; {
 	case r.releaseID == 0:
 		return 0, r.propose(ctx, current, at)
-	case stored.Active.ID == r.releaseID:
-		r.isDone = true
+	case stored.Active.hasSameCode(&r.planned) && (stored.Active.ID == r.releaseID || r.isHotfix):
+		r.isDone, r.pendingIndexes = true, listPendingIndexes(current.schema)
 		return 0, nil
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, stored.Refusal.toError()
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
 		return 0, errReplacedDeploy
+	case !stored.Target.hasSameCode(&r.planned):
+		return 0, function.NewError(errorcode.Conflict, "a later deploy replaced the code of this one, and continues its check of the rows")
 	}
 	return r.reportStep(r.advanceChange(ctx, current, at))
 }
@@ -138,11 +146,14 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err != nil {
 		return err
 	}
-	r.deployed = next.TypeScript
+	r.planned, r.deployed = next, next.TypeScript
 	if r.bundle == nil {
 		r.deployed = next.Go
 	}
-	if stored.Target == nil && next.hasSameCode(&stored.Active) {
+	// After a hotfix, the active code may declare an index that is not active.
+	addedIndexes, _ := listAddedIndexes(stored.Active.Layout, next.Layout)
+	isActive := next.hasSameCode(&stored.Active) && len(addedIndexes) == 0
+	if stored.Target == nil && isActive {
 		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.isDone = stored.Active.ID, true
 			r.shortensLifetime = stored.StaleExpiries.PrimaryIDs != nil // the deploy that this repeats was interrupted
@@ -170,7 +181,8 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err := r.countRemovedRows(&stored.Active, &next, at); err != nil {
 		return err
 	}
-	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) // a deploy that was allowed
+	// It joins a deploy that was allowed. A deploy of the active release instead cancels the target.
+	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) && (!isActive || r.isHotfix)
 	switch refusal := refuseBreakingChanges(r.changes); {
 	case refusal != nil && !r.AllowsBreakingChanges && !isJoining:
 		return refusal
@@ -188,9 +200,12 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		return errReplacedDeploy
 	}
 	next.inheritScheduleVersions(&stored.Active, signatures)
-	successor := record{Active: stored.Active, Target: &next, deployOrder: ordered.deployOrder}
-	if err := r.checkNewIndexesAvailable(&successor); err != nil {
-		return err
+	r.isHotfix = r.continueBackfill(stored, &next)
+	successor := record{Active: stored.Active, Target: &next, IsHotfix: r.isHotfix, deployOrder: ordered.deployOrder}
+	if next.ID == 0 {
+		if err := r.checkNewIndexesAvailable(&successor); err != nil {
+			return err
+		}
 	}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
 	hasChangedTables := len(listChangedTables(successor.compileSchema())) > 0
@@ -214,7 +229,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		return writes, nil
 	})
 	if err == nil {
-		r.releaseID, r.isDone = version, !isPending
+		r.releaseID, r.isDone = cmp.Or(next.ID, version), !isPending
 	}
 	return err
 }
@@ -241,6 +256,9 @@ func (c *Catalog) checkNewIndexesAvailable(successor *record) error {
 func (r *record) activateTarget() record {
 	activated := *r.Target
 	activated.GoCheck = nil
+	if activated.hasSameCode(&r.Active) { // after a hotfix, whose schedules have begun
+		activated.ScheduleVersions = r.Active.ScheduleVersions
+	}
 	return record{Active: activated, deployOrder: r.deployOrder}
 }
 

@@ -116,3 +116,15 @@ func TestBundleStoresALibraryOnce(t *testing.T) {
 	require.Equal(t, `"last24"`, app.requireValue("m24:get", "{}"))
 	require.Equal(t, clusterversion.Versioned, app.program.(*program).code.GetMinClusterVersion())
 }
+
+func TestMayReadIndexIgnoresDeclarations(t *testing.T) {
+	encodedBundle, err := Build(writeApp(t, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			export default defineSchema({ loads: defineTable({ rate: v.number() }).index("read", ["rate"]).index("unread", ["rate"]).aggregateIndex("total", []) });`,
+		"app.ts": testImports + `import schema from "./schema"; export const get = query((ctx) => schema && ctx.db.query("loads").withIndex('read').first());`,
+	}))
+	require.NoError(t, err)
+	for name, expected := range map[string]bool{"read": true, "unread": false, "total": false} {
+		assert.Equal(t, expected, MayReadIndex(encodedBundle, name), name)
+	}
+}
