@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,48 +14,64 @@ import (
 	"github.com/readset/readset/internal/server/table"
 )
 
-// backfillStep is the transaction that checks and indexes one batch of rows.
+// backfillStep checks and indexes some rows, and then stores its progress. If its server fails in between, another repeats the work.
 type backfillStep struct {
-	store       kv.Store
-	stall       *stallTimer
-	isEnforced  bool
-	ownerID     uint64
+	*Catalog
+	current     *program
 	release     *release // nil for a rewrite of expiries
 	progressKey []byte
 	tables      []*schema.Table
-	maxRowCount int
-	progress    storedProgress
+
+	at              kv.Stamp // of encodedProgress
+	encodedProgress []byte   // as it was before the step
+	progress        storedProgress
 }
 
-func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+func (s *backfillStep) run() error {
+	err := s.transact(s.current, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) { return nil, s.begin(snapshot, at) })
+	if err != nil {
+		return err
+	}
+	if s.progress.DoneTableCount < len(s.tables) {
+		err = s.processTable(s.tables[s.progress.DoneTableCount])
+	} else {
+		err = s.processQueue(s.at)
+	}
+	if errors.As(err, new(*table.RowViolation)) {
+		return err
+	}
+	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, s.at.Timestamp
+	return cmp.Or(err, s.transact(s.current, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		stored, err := snapshot.Get(s.progressKey)
+		if err == nil && !bytes.Equal(stored, s.encodedProgress) {
+			err = errMustWait
+		}
+		return []kv.Pair{{Key: s.progressKey, Value: encodeJSON(s.progress)}}, err
+	}))
+}
+
+// begin reads the progress, and returns an error unless this server has work to do.
+func (s *backfillStep) begin(snapshot function.Snapshot, at kv.Stamp) error {
 	if err := s.checkViolation(snapshot); err != nil {
-		return nil, err
+		return err
 	}
 	encoded, err := snapshot.Get(s.progressKey)
 	if err == nil {
 		err = s.decodeProgress(encoded)
 	}
-	switch {
+	switch s.at, s.encodedProgress = at, encoded; {
 	case err != nil:
-		return nil, fmt.Errorf("read the progress of the backfill: %w", err)
+		return fmt.Errorf("read the progress of the backfill: %w", err)
 	case s.progress.DoneTableCount == len(s.tables) && at.Timestamp < s.progress.LastSkippedExpiry:
-		return nil, errMustWait
+		return errMustWait
 	case s.progress.DoneTableCount == len(s.tables) && !s.needsQueueCheck(at):
-		return nil, errBackfillEnded
+		return errBackfillEnded
 	case s.progress.OwnerID != s.ownerID && s.stall.measure(at, encoded) < takeoverDelay:
-		return nil, errMustWait
+		return errMustWait
 	case s.progress.OwnerID != s.ownerID:
 		s.progress.SnapshotTime = at.Timestamp // the stored one may precede a restore, which wrote every row above it
 	}
-	var writes []kv.Pair
-	if s.progress.DoneTableCount < len(s.tables) {
-		writes, err = s.processRows(snapshot, at, s.tables[s.progress.DoneTableCount])
-	} else {
-		err = s.processQueue(at)
-	}
-	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
-	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
-	return append(writes, kv.Pair{Key: s.progressKey, Value: encodeJSON(s.progress)}), err
+	return nil
 }
 
 // checkViolation returns what a mutation has reported about the release.
@@ -79,96 +96,9 @@ func (s *backfillStep) decodeProgress(encoded []byte) error {
 	return json.Unmarshal(encoded, &s.progress)
 }
 
-// listRows returns the next rows of span as of progress.SnapshotTime. It reads outside the transaction, which thus
-// conflicts with no insert.
-func (s *backfillStep) listRows(at kv.Stamp, span kv.Span) (kv.ReadResult, error) {
-	progress := &s.progress
-	if progress.ResumeKey != nil {
-		span.Start = progress.ResumeKey
-	}
-	if progress.EndKey == nil {
-		last, err := readFirstPairs(s.store, at, kv.ReadRange{Span: span, Reverse: true, Limit: 1})
-		if err != nil || len(last.Pairs) == 0 {
-			return kv.ReadResult{}, err
-		}
-		progress.EndKey, progress.SnapshotTime = kv.GetSuccessor(last.Pairs[0].Key), at.Timestamp
-	}
-	request := kv.ReadRange{Span: kv.Span{Start: span.Start, End: progress.EndKey}, Limit: s.maxRowCount}
-	rows, err := readFirstPairs(s.store, kv.Stamp{Timestamp: progress.SnapshotTime, CatalogVersion: at.CatalogVersion}, request)
-	if errors.Is(err, kv.ErrSnapshotTooOld) {
-		progress.SnapshotTime = at.Timestamp
-		return readFirstPairs(s.store, at, request)
-	}
-	return rows, err
-}
-
-func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, changed *schema.Table) ([]kv.Pair, error) {
-	listed, err := s.listRows(at, changed.Primary.GetSpan())
-	if err != nil {
-		return nil, err
-	}
-	keys := make([][]byte, len(listed.Pairs))
-	clock := snapshot.GetClock()
-	clock.Timestamp += kv.Timestamp(expiryMargin.Microseconds())
-	for position, row := range listed.Pairs {
-		keys[position] = row.Key
-		if _, expiry := kv.SplitExpiry(row.Key, row.Value); expiry <= clock.Timestamp {
-			s.progress.LastSkippedExpiry = max(s.progress.LastSkippedExpiry, expiry)
-		}
-	}
-	s.progress.ResumeKey = listed.ResumeKey
-	batch := table.Backfill{Table: changed}
-	var rowErr error
-	err = s.visitRows(snapshot, keys, func(key, row []byte) bool {
-		if batch.ByteCount >= backfillBytes {
-			s.progress.ResumeKey = key
-			return false
-		}
-		rowErr = batch.AddRow(kv.Pair{Key: key, Value: row})
-		s.progress.RowCount++
-		return rowErr == nil
-	})
-	if err := errors.Join(err, rowErr); err != nil {
-		return nil, err
-	}
-	if s.progress.ResumeKey == nil || bytes.Compare(s.progress.ResumeKey, s.progress.EndKey) >= 0 {
-		s.progress.ResumeKey, s.progress.EndKey = nil, nil
-		s.progress.DoneTableCount++
-	}
-	return batch.Finish(snapshot)
-}
-
-// visitRows calls visit for each of the sorted keys that still has a row, until it returns false. A range is cheaper than its
-// keys, but conflicts with inserts. So only a first attempt reads one, and only as far as no row has come or gone.
-func (s *backfillStep) visitRows(snapshot function.Snapshot, keys [][]byte, visit func(key, row []byte) bool) error {
-	if len(keys) > 0 && s.maxRowCount == backfillRowCount {
-		isStopped := false
-		span := kv.Span{Start: keys[0], End: kv.GetSuccessor(keys[len(keys)-1])}
-		err := snapshot.Scan(span, false, len(keys), func(key, row []byte) bool {
-			if !bytes.Equal(key, keys[0]) {
-				return false
-			}
-			keys, isStopped = keys[1:], !visit(key, row)
-			return !isStopped && len(keys) > 0
-		})
-		if err != nil || isStopped {
-			return err
-		}
-	}
-	if err := snapshot.Prefetch(keys); err != nil {
-		return err
-	}
-	for _, key := range keys {
-		if row, err := snapshot.Get(key); err != nil || row != nil && !visit(key, row) {
-			return err
-		}
-	}
-	return nil
-}
-
 func (s *backfillStep) needsQueueCheck(at kv.Stamp) bool {
 	queue := &s.progress.Queue
-	return s.isEnforced && s.release.GoCheck != nil && (queue.CatalogVersion != at.CatalogVersion || queue.ResumeKey != nil)
+	return s.release != nil && s.current.record.IsEnforced && s.release.GoCheck != nil && (queue.CatalogVersion != at.CatalogVersion || queue.ResumeKey != nil)
 }
 
 func (s *backfillStep) processQueue(at kv.Stamp) error {
@@ -176,7 +106,7 @@ func (s *backfillStep) processQueue(at kv.Stamp) error {
 	if s.progress.Queue.CatalogVersion == at.CatalogVersion {
 		span.Start = s.progress.Queue.ResumeKey
 	}
-	entries, err := readFirstPairs(s.store, at, kv.ReadRange{Span: span})
+	entries, err := readFirstPairs(s.Store, at, kv.ReadRange{Span: span})
 	if err != nil {
 		return err
 	}
@@ -194,5 +124,8 @@ func (s *backfillStep) describeProgress() Progress {
 		return Progress{}
 	}
 	position := min(s.progress.DoneTableCount, len(s.tables)-1)
-	return Progress{Table: s.tables[position].Name, TableNumber: position + 1, TableCount: len(s.tables), RowCount: s.progress.RowCount}
+	return Progress{
+		Table: s.tables[position].Name, TableNumber: position + 1, TableCount: len(s.tables), RowCount: s.progress.RowCount,
+		DoneFraction: s.progress.estimateDoneFraction(),
+	}
 }

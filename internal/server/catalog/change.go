@@ -17,8 +17,8 @@ import (
 // serves during the first two.
 //
 //  1. Proposed. Mutations maintain the new indexes, and one that writes a row which the target
-//     refuses also writes the violation key. A series of ordinary transactions checks and indexes
-//     the existing rows; each conflicts with a concurrent write to its rows.
+//     refuses also writes the violation key. Ordinary transactions check and index
+//     the existing rows in parallel; each conflicts with a concurrent write to its rows.
 //  2. Enforced. Such a mutation now fails. No write under step 1 can commit any more, so one read of
 //     the violation key decides. The values that servers without the target's Go code have queued are checked here too.
 //  3. Active, or abandoned if a violation was found.
@@ -26,10 +26,8 @@ import (
 // Step 2 is short, so a schema that the running code violates costs the deploy, not the writers.
 
 const (
-	backfillRowCount = 2000
-	backfillBytes    = 4 << 20
 	// takeoverDelay is how long the progress stands still before another server continues it. Two
-	// servers that both continue only conflict.
+	// servers that both continue only repeat work.
 	takeoverDelay = 3 * time.Second
 	// abandonDelay is how long mutations keep queuing values for a Go version whose servers make no progress.
 	abandonDelay = 10 * time.Minute
@@ -41,11 +39,13 @@ type Progress struct {
 	TableNumber int    `json:"tableNumber"` // of Table, from 1
 	TableCount  int    `json:"tableCount"`
 	RowCount    int64  `json:"rowCount"` // in all tables
+	// DoneFraction is an estimate for Table, or 0 if there is none.
+	DoneFraction float64 `json:"doneFraction,omitzero"`
 	// IsRewrite means that the schema is active, and that the rows are getting its shorter lifetime.
 	IsRewrite bool `json:"isRewrite,omitzero"`
 }
 
-// storedProgress is committed with each batch, so the work survives the server that does it.
+// storedProgress is committed after each step, so the work survives the server that does it.
 type storedProgress struct {
 	DoneTableCount int          `json:"doneTableCount"`
 	ResumeKey      []byte       `json:"resumeKey,omitempty"`
@@ -55,6 +55,9 @@ type storedProgress struct {
 	// The scan of a table covers the keys below EndKey that exist at SnapshotTime. Mutations check and index later rows themselves.
 	EndKey       []byte       `json:"endKey,omitempty"`
 	SnapshotTime kv.Timestamp `json:"snapshotTime,omitzero"`
+	// Parts are the remaining keys of the table, none of which is below ResumeKey. Release d8c76a2 drops them, and continues there.
+	Parts      []storedPart `json:"parts,omitempty"`
+	TableBytes int64        `json:"tableBytes,omitzero"` // of Parts, and of the parts that are done
 	// LastSkippedExpiry is the latest expiry among the rows that were skipped; see expiryMargin.
 	LastSkippedExpiry kv.Timestamp `json:"lastSkippedExpiry,omitzero"`
 	// Queue is valid only for one catalog version, during which no value is added.
@@ -76,7 +79,7 @@ func listChangedTables(compiled *schema.Schema) []*schema.Table {
 	return tables
 }
 
-// Reasons for which a backfill transaction has nothing to commit.
+// Reasons for which a step of a backfill has nothing to commit.
 var (
 	errMustWait      = errors.New("another server advances the schema change, or skipped rows have yet to expire")
 	errBackfillEnded = errors.New("all rows are checked")
@@ -87,14 +90,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
-		store:       c.Store,
-		stall:       &c.stall,
-		isEnforced:  current.record.IsEnforced,
-		ownerID:     c.ownerID,
-		release:     current.record.Target,
-		progressKey: getProgressKey(current.record.Target.ID),
-		tables:      listChangedTables(current.schema),
-		maxRowCount: backfillRowCount,
+		Catalog: c, current: current, release: current.record.Target, progressKey: getProgressKey(current.record.Target.ID), tables: listChangedTables(current.schema),
 	}
 	if !c.canAdvance(current.record) {
 		err = c.monitorGoUpgrade(ctx, current, at, &step)
@@ -106,7 +102,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		}
 		return Progress{}, true, c.activateHotfix(ctx, current)
 	}
-	err = c.transact(current, step.run)
+	err = step.run()
 	violation, isViolation := errors.AsType[*table.RowViolation](err)
 	next := *current.record
 	switch {

@@ -42,25 +42,16 @@ func (c *cluster) startBackfill() *catalogtest.Node {
 // finishBackfill deploys code that reads the index, and requires that it builds the index of startBackfill, and no row of it twice.
 func (c *cluster) finishBackfill(node *catalogtest.Node) {
 	var rowCounts []int64
-	firstEntry := c.readEntryTimestamp()
+	entries, err := c.store.Read(c.store.GetNewestStamp(), []kv.ReadRange{{Span: secondIndexSpan, Limit: 1}}, catalogtest.Timeout)
+	require.NoError(c, err)
+	c.store.Write(kv.Pair{Key: entries[0].Pairs[0].Key}) // a repeated batch would restore it
 	deployment, err := node.Deploy(c.Context(), []byte("indexed2 reads sorted"), catalog.DeployOptions{Report: func(progress catalog.Progress) {
 		rowCounts = append(rowCounts, progress.RowCount)
 	}})
 	require.NoError(c, err)
 	require.Empty(c, deployment.PendingIndexes)
-	require.Equal(c, firstEntry, c.readEntryTimestamp(), "the first batch is not repeated")
 	require.EqualValues(c, hotfixRowCount, rowCounts[len(rowCounts)-1])
-	require.Equal(c, hotfixRowCount, c.countKeys(secondIndexSpan.Start...))
-	require.Equal(c, `"0"`, node.MustCall(c, "items:compare", ""))
-}
-
-// readEntryTimestamp returns the newest timestamp of the index entry of the first row.
-func (c *cluster) readEntryTimestamp() kv.Timestamp {
-	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
-	require.NoError(c, err)
-	results, err := c.store.Read(at, []kv.ReadRange{{Span: secondIndexSpan, ChangesAfter: 1}}, catalogtest.Timeout)
-	require.NoError(c, err)
-	return results[0].Timestamps[0]
+	require.Equal(c, `"-1"`, node.MustCall(c, "items:compare", ""))
 }
 
 func TestHotfixGoesLiveDuringABackfillAndKeepsItsProgress(t *testing.T) {

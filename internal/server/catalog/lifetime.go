@@ -106,10 +106,10 @@ func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progr
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
-		store: c.Store, stall: &c.stall, ownerID: c.ownerID, maxRowCount: backfillRowCount, progressKey: current.record.StaleExpiries.getProgressKey(),
+		Catalog: c, current: current, progressKey: current.record.StaleExpiries.getProgressKey(),
 		tables: slices.DeleteFunc(slices.Clone(current.schema.Tables), func(table *schema.Table) bool { return !table.HasStaleExpiries }),
 	}
-	switch err = c.transact(current, step.run); {
+	switch err = step.run(); {
 	case err == nil || errors.Is(err, errMustWait):
 		progress := step.describeProgress()
 		progress.IsRewrite = true

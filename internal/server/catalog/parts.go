@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+)
+
+const (
+	// maxPartCount keeps the stored progress within the size of a value, even with the longest keys.
+	maxPartCount   = 256
+	maxWorkerCount = 32
+	// stepDuration is the time after which a step starts no further batch, and stores its progress.
+	stepDuration = time.Second
+)
+
+// storedPart is the remaining keys of a share of a table. One worker at a time processes it.
+type storedPart struct {
+	Start     []byte `json:"start"` // nil once it is done
+	End       []byte `json:"end"`
+	ByteCount int64  `json:"byteCount"` // an estimate, for the whole share
+	IsStarted bool   `json:"isStarted,omitzero"`
+}
+
+// divideRows returns the parts of span in random order, so that the parts in progress are on different nodes.
+func divideRows(store kv.Store, at kv.Stamp, span kv.Span) (parts []storedPart, totalBytes int64, _ error) {
+	pieces, err := kv.DivideSpan(store, at, span, math.MaxInt64, storageTimeout)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, piece := range pieces {
+		totalBytes += piece.ByteCount
+	}
+	partBytes := totalBytes/maxPartCount + 1
+	if pieces, err = kv.DivideSpan(store, at, span, partBytes, storageTimeout); err != nil {
+		return nil, 0, err
+	}
+	totalBytes = 0
+	for _, piece := range pieces {
+		if len(parts) == 0 || len(parts) < maxPartCount && parts[len(parts)-1].ByteCount >= partBytes {
+			parts = append(parts, storedPart{Start: piece.Span.Start})
+		}
+		last := &parts[len(parts)-1]
+		last.End, last.ByteCount, totalBytes = piece.Span.End, last.ByteCount+piece.ByteCount, totalBytes+piece.ByteCount
+	}
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	return parts, totalBytes, nil
+}
+
+// planParts sets progress.Parts, unless the table is empty.
+func (s *backfillStep) planParts(span kv.Span) (err error) {
+	progress := &s.progress
+	if progress.EndKey == nil {
+		last, err := readFirstPairs(s.Store, s.at, kv.ReadRange{Span: span, Reverse: true, Limit: 1})
+		if err != nil || len(last.Pairs) == 0 {
+			return err
+		}
+		progress.EndKey, progress.SnapshotTime = kv.GetSuccessor(last.Pairs[0].Key), s.at.Timestamp
+	}
+	if progress.ResumeKey != nil {
+		span.Start = progress.ResumeKey
+	}
+	if span.End = progress.EndKey; !span.IsEmpty() {
+		progress.Parts, progress.TableBytes, err = divideRows(s.Store, s.at, span)
+	}
+	return err
+}
+
+// processTable advances s.progress, even if it returns an error.
+func (s *backfillStep) processTable(changed *schema.Table) (err error) {
+	progress := &s.progress
+	if len(progress.Parts) == 0 {
+		if err := s.planParts(changed.Primary.GetSpan()); err != nil {
+			return err
+		}
+	}
+	err = s.processParts(changed)
+	if errors.Is(err, kv.ErrSnapshotTooOld) {
+		progress.SnapshotTime, err = s.at.Timestamp, nil
+	}
+	progress.Parts = slices.DeleteFunc(progress.Parts, func(part storedPart) bool { return part.Start == nil })
+	if len(progress.Parts) == 0 {
+		progress.ResumeKey, progress.EndKey = nil, nil
+		progress.DoneTableCount++
+	} else {
+		progress.ResumeKey = slices.MinFunc(progress.Parts, func(a, b storedPart) int { return bytes.Compare(a.Start, b.Start) }).Start
+	}
+	return err
+}
+
+// processParts runs batches until stepDuration has passed or one fails. A step at most doubles the row count, so a schema that most
+// rows violate is refused after one batch.
+func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
+	var (
+		workers                   sync.WaitGroup
+		mutex                     sync.Mutex // guards failure, and the counts of s.progress
+		takenCount, allowedCount  atomic.Int64
+		progress, deadline, parts = &s.progress, time.Now().Add(stepDuration), s.progress.Parts
+	)
+	allowedCount.Store(max(1, progress.RowCount/backfillRowCount))
+	processBatch := func(part *storedPart) (canContinue bool) {
+		defer s.acquireBatch()()
+		if time.Now().After(deadline) || allowedCount.Add(-1) < 0 {
+			return false
+		}
+		batch := rowBatch{
+			Catalog: s.Catalog, current: s.current, table: changed, span: kv.Span{Start: part.Start, End: part.End},
+			listStamp: kv.Stamp{Timestamp: progress.SnapshotTime, CatalogVersion: s.at.CatalogVersion},
+		}
+		err := batch.run()
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			part.Start, part.IsStarted = bytes.Clone(batch.resumeKey), true
+			if bytes.Compare(part.Start, part.End) >= 0 {
+				part.Start = nil
+			}
+			progress.RowCount, progress.LastSkippedExpiry = progress.RowCount+batch.rowCount, max(progress.LastSkippedExpiry, batch.lastSkippedExpiry)
+		} else if failure == nil || errors.As(err, new(*table.RowViolation)) {
+			failure = err
+		}
+		return failure == nil
+	}
+	for range min(int64(len(parts)), maxWorkerCount, allowedCount.Load()) {
+		workers.Go(func() {
+			for partIndex := int(takenCount.Add(1) - 1); partIndex < len(parts); partIndex = int(takenCount.Add(1) - 1) {
+				for part := &parts[partIndex]; part.Start != nil; {
+					if !processBatch(part) {
+						return
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return failure
+}
+
+func (c *Catalog) acquireBatch() (release func()) {
+	if c.Throttle == nil {
+		return func() {}
+	}
+	return c.Throttle.Acquire()
+}
+
+// estimateDoneFraction counts a part that has started as half done.
+func (p *storedProgress) estimateDoneFraction() float64 {
+	if len(p.Parts) == 0 || p.TableBytes == 0 {
+		return 0
+	}
+	var remainingBytes int64
+	for _, part := range p.Parts {
+		if remainingBytes += part.ByteCount; part.IsStarted {
+			remainingBytes -= part.ByteCount / 2
+		}
+	}
+	return 1 - float64(remainingBytes)/float64(p.TableBytes)
+}
