@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -75,7 +76,10 @@ func newInstance(code *Code, loaded *module, isForActions bool, load func(*insta
 				return err
 			}
 		}
-		return i.explainLoadError(load(i))
+		if err := i.explainLoadError(load(i)); err != nil || !vm.HasReachedDepthLimit() {
+			return err
+		}
+		return &refusal{newCaughtOverflowError()}
 	})
 	if err != nil {
 		vm.Close()
@@ -199,6 +203,9 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call, state *act
 		thrown = refused.cause
 	} else if err != nil {
 		_ = i.session.Abort(err) // Finish returns it
+	}
+	if err == nil && i.vm.HasReachedDepthLimit() && (thrown == nil || !strings.Contains(thrown.Detail, overflowMessage)) {
+		thrown = newCaughtOverflowError()
 	}
 	// A run with a large heap might exceed its memory limit with other values.
 	if err == nil && thrown == nil && i.vm.IsReusable() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -14,6 +15,16 @@ import (
 type refusal struct{ cause *function.Error }
 
 func (r *refusal) Error() string { return r.cause.Error() }
+
+// overflowMessage is in the exception that the engine throws at the limit of the call depth.
+const overflowMessage = "stack overflow"
+
+// newCaughtOverflowError replaces the outcome of code that has caught that exception. Node.js allows a greater depth, and might
+// have given another result.
+func newCaughtOverflowError() *function.Error {
+	const message = overflowMessage + ": the calls reached the limit of their depth, which fails the run even if the exception is caught"
+	return &function.Error{Code: errorcode.FunctionError, Message: message, Detail: message}
+}
 
 // unsupportedGlobals are the variables of Node.js that functions lack.
 var unsupportedGlobals = strings.Fields(`

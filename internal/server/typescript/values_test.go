@@ -99,18 +99,29 @@ func TestErrorMessagesQuoteNoData(t *testing.T) {
 	}
 }
 
-func TestLongIteratorChainThrows(t *testing.T) {
-	evaluate := newEvaluator(t)
+func TestLongIteratorChainFailsTheRun(t *testing.T) {
 	for _, link := range []string{
 		`chain.drop(0)`, `chain.map((element) => element)`, `Iterator.concat(chain)`,
 		`Iterator.from(Object.setPrototypeOf(chain, { next: chain.next }))`,
 	} {
+		evaluate := newEvaluator(t) // its VM is not reusable after an overflow
 		walkChain := `((length) => { let chain = [7].values(); while (length--) chain = ` + link + `; return chain.next().value; })`
 		assert.Equal(t, evaluation{Value: 7.0}, evaluate(walkChain+`(100)`), link)
-		assert.Contains(t, evaluate(walkChain+`(5000)`).Error, "stack overflow", link)
+		assert.Contains(t, evaluate(walkChain+`(5000)`).Refusal, "stack overflow", link)
 	}
 	const closed = `Array(5000).fill().reduce((chain) => chain.drop(0), (function* () {})()).return()`
-	assert.Contains(t, evaluate(closed).Error, "stack overflow")
+	assert.Contains(t, newEvaluator(t)(closed).Refusal, "stack overflow")
+}
+
+func TestCaughtStackOverflowFailsOnlyItsRun(t *testing.T) {
+	const isValid = `const measure = (depth) => depth && 1 + measure(depth - 1); const isValid = (depth) => { try { return measure(depth) > 0; } catch { return false; } };`
+	app := newTestApp(t, isValid+`export const shallow = query(() => isValid(3000)), deep = query(() => isValid(9000));`)
+	for range 2 {
+		assert.Equal(t, "true", app.requireValue("app:shallow", "{}"))
+		assert.Contains(t, app.requireThrown("app:deep").Message, "stack overflow")
+	}
+	_, err := loadApp(t, writeApp(t, map[string]string{"app.ts": isValid + `export const result = isValid(9000);`}), defaultLimits)
+	assert.ErrorContains(t, err, "stack overflow")
 }
 
 func TestResultThatJSONTurnsIntoNullFailsWithItsPath(t *testing.T) {

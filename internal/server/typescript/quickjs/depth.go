@@ -1,6 +1,7 @@
 package quickjs
 
 import (
+	"reflect"
 	"sync"
 	"unsafe"
 
@@ -36,4 +37,12 @@ func callNativeClosureWithinLimit(
 		drainGeneratorQueue(tls, context, generator)
 	}
 	return result
+}
+
+// stackField is the slice in which a libc.TLS keeps its stack slots. It never shrinks.
+var stackField, _ = reflect.TypeFor[libc.TLS]().FieldByName("stack")
+
+// HasReachedDepthLimit reports whether any run has reached Limits.StackDepth. The engine then throws an ordinary exception.
+func (vm *VM) HasReachedDepthLimit() bool {
+	return reflect.ValueOf(vm.tls).Elem().Field(stackField.Index[0]).Len() >= vm.limits.StackDepth
 }

@@ -4,7 +4,7 @@
 // that copy, so no state survives a run and nothing has to be freed: the Values that Go obtains
 // stay valid until the next Run. Go releases only those that a long run would accumulate.
 //
-// Except for New, Run, Close, IsReusable and GetResidentBytes, the methods of VM and Value may be called only by the
+// Except for New, Run, Close, IsReusable, HasReachedDepthLimit and GetResidentBytes, the methods of VM and Value may be called only by the
 // goroutine that is inside Run. Any of them may unwind to Run when a limit is reached, so Go code
 // must not call them while it holds a lock.
 package quickjs
@@ -157,7 +157,7 @@ func (vm *VM) Close() {
 
 // IsReusable reports whether the VM should run again. If not, close it.
 func (vm *VM) IsReusable() bool {
-	return !vm.isBroken && vm.borrowedBytes == 0 && !vm.isSnapshotDropped
+	return !vm.isBroken && vm.borrowedBytes == 0 && !vm.isSnapshotDropped && !vm.HasReachedDepthLimit()
 }
 
 // GetResidentBytes estimates the memory of a reusable VM.

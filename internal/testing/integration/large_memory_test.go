@@ -1,0 +1,201 @@
+//go:build rollingupgrade
+
+package integration
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"flag"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/tools/localcluster"
+)
+
+var memoryMebibytes = flag.Int("memory-mebibytes", 1024, "the --memory of each process of TestMemoryBudget")
+
+const (
+	notesSchema = `
+		import { defineSchema, defineTable, v } from "readset/server";
+		export default defineSchema({
+			notes: defineTable({ id: v.number(), shard: v.number(), text: v.string() }).primaryKey(["id"]).index("by_shard", ["shard"])%s,
+		});`
+	notesModule = `
+		import { query, mutation, v } from "readset/server";
+		export const put = mutation({ args: { id: v.number(), texts: v.array(v.string()) }, handler: async ({ db }, { id, texts }) => {
+			for (const text of texts) await db.delete("notes", id), await db.insert("notes", { id, shard: id++ %% 1000, text });
+		}});
+		const readPage = (db, id, count) => db.query("notes").withIndex("primary", (q) => q.gte("id", id)).take(count);
+		export const list = query({ args: { id: v.number() }, handler: ({ db }, { id }) => readPage(db, id, 20) });
+		export const listShared = query({ args: { id: v.number() }, handler: (ctx, { id }) => ctx.runQuery("notes:list", { id }) });
+		export const scan = query({ args: { id: v.number() }, handler: async ({ db }, { id }) => (await readPage(db, id, 5000)).length });
+		export const listAll = query({ args: { index: v.string() }, handler: ({ db }, { index }) => db.query("notes").withIndex(index).collect() });
+		export const getVersion = query(() => %d);`
+	notesBatchSize = 500
+)
+
+// notesCluster has one server, and a table of incompressible rows.
+type notesCluster struct {
+	*testCluster
+	connection          *client.Client
+	rowCount, textBytes int
+}
+
+func startNotesCluster(t *testing.T, options localcluster.Options, rowCount, textBytes int) *notesCluster {
+	options.StorageNodeCount, options.ServerCount = 3, 1
+	c := &notesCluster{testCluster: startCluster(t, options), rowCount: rowCount, textBytes: textBytes}
+	c.connection = c.connect()
+	_, err := c.deployNotes("", 1)
+	require.NoError(t, err)
+	var loaders errgroup.Group
+	loaders.SetLimit(4)
+	for id := 0; id < rowCount; id += notesBatchSize {
+		loaders.Go(func() error { return c.putNotes(t.Context(), id, notesBatchSize) })
+	}
+	require.NoError(t, loaders.Wait())
+	return c
+}
+
+func (c *notesCluster) connect() *client.Client {
+	connection, err := client.New(client.Options{URLs: c.GetURLs()})
+	require.NoError(c.t, err)
+	c.t.Cleanup(connection.Close)
+	return connection
+}
+
+func (c *notesCluster) deployNotes(addedIndexes string, version int) (string, error) {
+	directory := c.t.TempDir()
+	for name, source := range map[string]string{"schema.ts": fmt.Sprintf(notesSchema, addedIndexes), "notes.ts": fmt.Sprintf(notesModule, version)} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	return runCommand(c.t, "deploy", "--app", directory, "--url", c.GetURLs()[0])
+}
+
+func (c *notesCluster) putNotes(ctx context.Context, id, count int) error {
+	texts, random := make([]string, count), make([]byte, c.textBytes*3/4)
+	for index := range texts {
+		_, _ = rand.Read(random)
+		texts[index] = base64.StdEncoding.EncodeToString(random)
+	}
+	_, err := c.connection.Mutate(ctx, "notes:put", map[string]any{"id": id, "texts": texts})
+	return err
+}
+
+func (c *notesCluster) drawID() map[string]int { return map[string]int{"id": mathrand.IntN(c.rowCount)} }
+
+func readPeakMebibytes(t *testing.T, node *localcluster.Node) int {
+	process, err := procfs.NewProc(node.PID)
+	require.NoError(t, err)
+	status, err := process.NewStatus()
+	require.NoError(t, err)
+	return int(status.VmHWM >> 20)
+}
+
+// Each process has the largest cache that the manual recommends, and the table is larger than its whole budget.
+func TestMemoryBudget(t *testing.T) {
+	const textBytes = 2000
+	budget, cache := fmt.Sprint(*memoryMebibytes, "MiB"), fmt.Sprint(*memoryMebibytes/2, "MiB")
+	c := startNotesCluster(t, localcluster.Options{
+		StorageArguments: []string{"--memory", budget, "--cache-size", cache},
+		ServerArguments:  []string{"--memory", budget, "--cache-size", fmt.Sprint(*memoryMebibytes/4, "MiB")},
+	}, *memoryMebibytes<<20*5/4/textBytes, textBytes)
+	for range *memoryMebibytes {
+		_, err := c.connection.Subscribe("notes:listShared", c.drawID(), func(client.Update) {})
+		require.NoError(t, err)
+	}
+	var (
+		load      errgroup.Group
+		isDone    atomic.Bool
+		scanCount atomic.Int64
+	)
+	for workerIndex := range 32 {
+		connection := c.connect()
+		load.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				if workerIndex%2 == 0 {
+					err = c.putNotes(t.Context(), mathrand.IntN(c.rowCount), 1)
+				} else if _, err = connection.Query(t.Context(), "notes:scan", c.drawID()); err == nil {
+					scanCount.Add(1)
+				}
+			}
+			return err
+		})
+	}
+	for deadline := time.Now().Add(largeTimeout / 6); scanCount.Load() < int64(c.rowCount/5000) && time.Now().Before(deadline); { // until the caches are full
+		time.Sleep(time.Second)
+	}
+	_, backupErr := c.runAdminCommand("backup", filepath.Join(t.TempDir(), "backup"))
+	isDone.Store(true)
+	require.NoError(t, load.Wait())
+	require.NoError(t, backupErr)
+	require.GreaterOrEqual(t, scanCount.Load(), int64(c.rowCount/5000))
+	for _, node := range slices.Concat(c.StorageNodes, c.Servers) {
+		peak := readPeakMebibytes(t, node)
+		t.Logf("%s: at most %d of %d MiB, in %d scans", node.Name, peak, *memoryMebibytes, scanCount.Load())
+		if peak > *memoryMebibytes {
+			t.Errorf("%s has exceeded its budget", node.Name)
+		}
+	}
+}
+
+func TestOversizedResultCostsOnlyItsCaller(t *testing.T) {
+	c := startNotesCluster(t, localcluster.Options{ServerArguments: []string{"--memory", "4GiB"}}, 500_000, 180)
+	for _, index := range []string{"primary", "by_shard"} {
+		c.Servers[0].Kill() // for a cold cache
+		require.NoError(t, c.Servers[0].Start())
+		require.NoError(t, c.Servers[0].WaitUntilReady(t.Context()))
+		caller, bystander := c.connect(), c.connect()
+		_, err := bystander.Query(t.Context(), "notes:list", c.drawID())
+		require.NoError(t, err)
+		failures, startTime := make(chan error, 1), time.Now()
+		go func() {
+			_, err := caller.Query(t.Context(), "notes:listAll", map[string]string{"index": index})
+			failures <- err
+		}()
+		var slowest time.Duration
+		for ; len(failures) == 0; time.Sleep(5 * time.Millisecond) {
+			sendTime := time.Now()
+			_, err := bystander.Query(t.Context(), "notes:list", c.drawID())
+			require.NoError(t, err)
+			slowest = max(slowest, time.Since(sendTime))
+		}
+		failure := <-failures
+		require.ErrorContains(t, failure, "limit_exceeded")
+		t.Logf("%s: %q after %.1f s; slowest other query %v; server at most %d MiB", index, failure, time.Since(startTime).Seconds(),
+			slowest.Round(time.Millisecond), readPeakMebibytes(t, c.Servers[0]))
+	}
+}
+
+func TestHotfixDuringALargeIndexBuild(t *testing.T) {
+	const addedIndex = `.searchIndex("by_text", { searchField: "text" })`
+	c := startNotesCluster(t, localcluster.Options{}, 200_000, 180)
+	var first errgroup.Group
+	first.Go(func() error { _, err := c.deployNotes(addedIndex, 2); return err })
+	time.Sleep(2 * time.Second)
+	for version, indexes := range []string{addedIndex, ""} {
+		startTime := time.Now()
+		output, err := c.deployNotes(indexes, 3+version)
+		require.NoError(t, err)
+		require.Contains(t, output, "notes.by_text is still being built")
+		result, err := c.connection.Query(t.Context(), "notes:getVersion", nil)
+		require.NoError(t, err)
+		require.Equal(t, strconv.Itoa(3+version), string(result.Value))
+		t.Logf("live after %v", time.Since(startTime))
+	}
+	require.ErrorContains(t, first.Wait(), "a later deploy replaced the code")
+}
