@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/readset/readset/internal/base/progress"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
@@ -112,14 +113,15 @@ func (s *Server) DeployGoVersion(ctx context.Context, version string, options ca
 
 func reportDeploy(options catalog.DeployOptions, report func(message string), deploy func(catalog.DeployOptions) (catalog.Deployment, error)) error {
 	lastReportTime := time.Now()
-	options.Report = func(progress catalog.Progress) {
-		if time.Since(lastReportTime) >= time.Second {
+	var estimator progress.Estimator
+	options.Report = func(done catalog.Progress) {
+		phase := "Checking and indexing table " + done.Table
+		if done.IsRewrite {
+			phase = "The deploy is live. Applying the lifetime of table " + done.Table
+		}
+		if estimate := estimator.DescribeTimeLeft(phase, done.DoneFraction); time.Since(lastReportTime) >= time.Second {
 			lastReportTime = time.Now()
-			activity := "Checking and indexing"
-			if progress.IsRewrite {
-				activity = "The deploy is live. Applying the lifetime of"
-			}
-			report(fmt.Sprintf("%s table %s: %d rows so far.", activity, progress.Table, progress.RowCount))
+			report(fmt.Sprintf("%s: %d rows so far%s.", phase, done.RowCount, estimate))
 		}
 	}
 	deployment, err := deploy(options)

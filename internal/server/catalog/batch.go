@@ -30,7 +30,7 @@ type rowBatch struct {
 }
 
 func (b *rowBatch) run() error {
-	listed, err := readFirstPairs(b.Store, b.listStamp, kv.ReadRange{Span: b.span, Limit: backfillRowCount})
+	listed, err := readFirstPairs(b.Store, b.listStamp, kv.ReadRange{Span: b.span, Limit: backfillRowCount, IsBackground: true})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/schema"
-	"github.com/readset/readset/internal/server/throttle"
 )
 
 // retainedProgramCount covers the versions of one schema change, and the one before it.
@@ -38,8 +37,6 @@ type Config struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Logger     *slog.Logger
-	// Throttle, if set, limits the batches of a backfill that run at once.
-	Throttle *throttle.Throttle
 	// LoadBundle evaluates a TypeScript bundle. Beside an error, it returns the part that loaded, or nil.
 	LoadBundle func(bundle []byte) (Code, error)
 	// MayReadIndex, if set, reports whether the functions of a bundle may read the index called name.

@@ -76,7 +76,7 @@ func (s *directSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, vis
 		panic("directSnapshot: reverse scan")
 	}
 	for remaining := span; remaining.Start != nil; {
-		page, err := readFirstPairs(s.store, s.at, kv.ReadRange{Span: remaining, Limit: expectedCount})
+		page, err := readFirstPairs(s.store, s.at, kv.ReadRange{Span: remaining, Limit: expectedCount, IsBackground: true})
 		if err != nil {
 			return err
 		}

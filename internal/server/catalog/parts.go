@@ -108,7 +108,7 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 	)
 	allowedCount.Store(max(1, progress.RowCount/backfillRowCount))
 	processBatch := func(part *storedPart) (canContinue bool) {
-		defer s.acquireBatch()()
+		defer s.Transactor.Throttle.Acquire()()
 		if time.Now().After(deadline) || allowedCount.Add(-1) < 0 {
 			return false
 		}
@@ -143,13 +143,6 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 	}
 	workers.Wait()
 	return failure
-}
-
-func (c *Catalog) acquireBatch() (release func()) {
-	if c.Throttle == nil {
-		return func() {}
-	}
-	return c.Throttle.Acquire()
 }
 
 // estimateDoneFraction counts a part that has started as half done.

@@ -4,16 +4,15 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/readset/readset/internal/base/progress"
 )
 
 // progressPrinter prints at most a line per second, and nothing in the first second. Its calls must not overlap.
 type progressPrinter struct {
-	output   io.Writer
-	lineTime time.Time
-	// The current phase, and its first report.
-	phase         string
-	firstTime     time.Time
-	firstFraction float64
+	output    io.Writer
+	lineTime  time.Time
+	estimator progress.Estimator
 }
 
 func newProgressPrinter(output io.Writer) *progressPrinter {
@@ -22,18 +21,10 @@ func newProgressPrinter(output io.Writer) *progressPrinter {
 
 // printProgress takes a doneFraction of 0 if that is unknown.
 func (p *progressPrinter) printProgress(phase, amount string, doneFraction float64) {
-	now := time.Now()
-	if phase != p.phase {
-		p.phase, p.firstTime, p.firstFraction = phase, now, doneFraction
-	}
-	if now.Sub(p.lineTime) < time.Second {
+	estimate := p.estimator.DescribeTimeLeft(phase, doneFraction)
+	if time.Since(p.lineTime) < time.Second {
 		return
 	}
-	var estimate string
-	if gained := doneFraction - p.firstFraction; gained > 0 {
-		timeLeft := time.Duration(float64(now.Sub(p.firstTime)) * (1 - doneFraction) / gained)
-		estimate = fmt.Sprintf(", %d%%, about %v left", int(100*doneFraction), timeLeft.Round(time.Second))
-	}
-	p.lineTime = now
+	p.lineTime = time.Now()
 	fmt.Fprintf(p.output, "%s: %s so far%s.\n", phase, amount, estimate)
 }
