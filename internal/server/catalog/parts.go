@@ -18,6 +18,7 @@ import (
 const (
 	// maxPartCount keeps the stored progress within the size of a value, even with the longest keys.
 	maxPartCount   = 256
+	minPartBytes   = 64 << 10
 	maxWorkerCount = 32
 	// stepDuration is the time after which a step starts no further batch, and stores its progress.
 	stepDuration = time.Second
@@ -31,7 +32,8 @@ type storedPart struct {
 	IsStarted bool   `json:"isStarted,omitzero"`
 }
 
-// divideRows returns the parts of span in random order, so that the parts in progress are on different nodes.
+// divideRows returns the first part of span, so that a refusal usually names the first row. The others follow in random order, so that
+// the parts in progress are on different nodes.
 func divideRows(store kv.Store, at kv.Stamp, span kv.Span) (parts []storedPart, totalBytes int64, _ error) {
 	pieces, err := kv.DivideSpan(store, at, span, math.MaxInt64, storageTimeout)
 	if err != nil {
@@ -40,7 +42,7 @@ func divideRows(store kv.Store, at kv.Stamp, span kv.Span) (parts []storedPart, 
 	for _, piece := range pieces {
 		totalBytes += piece.ByteCount
 	}
-	partBytes := totalBytes/maxPartCount + 1
+	partBytes := max(minPartBytes, totalBytes/maxPartCount+1)
 	if pieces, err = kv.DivideSpan(store, at, span, partBytes, storageTimeout); err != nil {
 		return nil, 0, err
 	}
@@ -52,7 +54,7 @@ func divideRows(store kv.Store, at kv.Stamp, span kv.Span) (parts []storedPart, 
 		last := &parts[len(parts)-1]
 		last.End, last.ByteCount, totalBytes = piece.Span.End, last.ByteCount+piece.ByteCount, totalBytes+piece.ByteCount
 	}
-	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	rand.Shuffle(len(parts)-1, func(i, j int) { parts[i+1], parts[j+1] = parts[j+1], parts[i+1] })
 	return parts, totalBytes, nil
 }
 
@@ -85,7 +87,8 @@ func (s *backfillStep) processTable(changed *schema.Table) (err error) {
 	}
 	err = s.processParts(changed)
 	if errors.Is(err, kv.ErrSnapshotTooOld) {
-		progress.SnapshotTime, err = s.at.Timestamp, nil
+		progress.SnapshotTime = s.at.Timestamp
+		err = s.processParts(changed)
 	}
 	progress.Parts = slices.DeleteFunc(progress.Parts, func(part storedPart) bool { return part.Start == nil })
 	if len(progress.Parts) == 0 {

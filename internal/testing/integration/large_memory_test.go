@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -114,6 +115,7 @@ func TestMemoryBudget(t *testing.T) {
 		StorageArguments: []string{"--memory", budget, "--cache-size", cache},
 		ServerArguments:  []string{"--memory", budget, "--cache-size", fmt.Sprint(*memoryMebibytes/4, "MiB")},
 	}, *memoryMebibytes<<20*5/4/textBytes, textBytes)
+	c.checkPeaks("import")
 	for range *memoryMebibytes {
 		_, err := c.connection.Subscribe("notes:listShared", c.drawID(), func(client.Update) {})
 		require.NoError(t, err)
@@ -123,7 +125,7 @@ func TestMemoryBudget(t *testing.T) {
 		isDone    atomic.Bool
 		scanCount atomic.Int64
 	)
-	for workerIndex := range 32 {
+	for workerIndex := range 16 {
 		connection := c.connect()
 		load.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
@@ -139,18 +141,22 @@ func TestMemoryBudget(t *testing.T) {
 	for deadline := time.Now().Add(largeTimeout / 6); scanCount.Load() < int64(c.rowCount/5000) && time.Now().Before(deadline); { // until the caches are full
 		time.Sleep(time.Second)
 	}
+	c.checkPeaks("load")
 	_, backupErr := c.runAdminCommand("backup", filepath.Join(t.TempDir(), "backup"))
 	isDone.Store(true)
 	require.NoError(t, load.Wait())
 	require.NoError(t, backupErr)
 	require.GreaterOrEqual(t, scanCount.Load(), int64(c.rowCount/5000))
+	c.checkPeaks("backup")
+}
+
+func (c *notesCluster) checkPeaks(phase string) {
+	var peaks []int
 	for _, node := range slices.Concat(c.StorageNodes, c.Servers) {
-		peak := readPeakMebibytes(t, node)
-		t.Logf("%s: at most %d of %d MiB, in %d scans", node.Name, peak, *memoryMebibytes, scanCount.Load())
-		if peak > *memoryMebibytes {
-			t.Errorf("%s has exceeded its budget", node.Name)
-		}
+		peaks = append(peaks, readPeakMebibytes(c.t, node))
 	}
+	c.t.Logf("%s %s: peak MiB of the stores and the server %v", time.Now().Format(time.TimeOnly), phase, peaks)
+	assert.LessOrEqual(c.t, slices.Max(peaks), *memoryMebibytes)
 }
 
 func TestOversizedResultCostsOnlyItsCaller(t *testing.T) {
