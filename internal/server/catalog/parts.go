@@ -20,6 +20,9 @@ const (
 	maxPartCount   = 256
 	minPartBytes   = 64 << 10
 	maxWorkerCount = 32
+	// The new indexes of a table of minSpreadBytes are divided by the entries of the first sampledRowCount rows of each part.
+	minSpreadBytes  = 64 << 20
+	sampledRowCount = 64
 	// stepDuration is the time after which a step starts no further batch, and stores its progress.
 	stepDuration = time.Second
 )
@@ -77,12 +80,39 @@ func (s *backfillStep) planParts(span kv.Span) (err error) {
 	return err
 }
 
+// spreadNewIndexes divides the new indexes of a large table into regions, since one region applies its writes on one thread.
+func (s *backfillStep) spreadNewIndexes(changed *schema.Table) error {
+	spreader, hasRegions := s.Store.(kv.Spreader)
+	if !hasRegions || changed.Change == nil || len(changed.Change.NewIndexes) == 0 || s.progress.TableBytes < minSpreadBytes {
+		return nil
+	}
+	sample := table.Backfill{Table: changed}
+	for _, part := range s.progress.Parts {
+		rows, err := readFirstPairs(s.Store, s.at, kv.ReadRange{Span: kv.Span{Start: part.Start, End: part.End}, Limit: sampledRowCount, IsBackground: true})
+		if err != nil {
+			return err
+		}
+		for _, row := range rows.Pairs {
+			row.Value, _ = kv.SplitExpiry(row.Key, row.Value)
+			_ = sample.AddRow(row) // the batch of the row reports a violation
+		}
+	}
+	var spans []kv.Span
+	for _, index := range changed.Change.NewIndexes {
+		spans = append(spans, index.GetSpan())
+	}
+	return spreader.SpreadSpans(spans, sample.GetEntries(), s.progress.TableBytes, storageTimeout)
+}
+
 // processTable advances s.progress, even if it returns an error.
 func (s *backfillStep) processTable(changed *schema.Table) (err error) {
 	progress := &s.progress
 	if len(progress.Parts) == 0 {
 		if err := s.planParts(changed.Primary.GetSpan()); err != nil {
 			return err
+		}
+		if err := s.spreadNewIndexes(changed); err != nil {
+			s.Logger.Info("the new indexes are built without regions of their own", "table", changed.Name, "error", err)
 		}
 	}
 	err = s.processParts(changed)

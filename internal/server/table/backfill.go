@@ -62,6 +62,9 @@ func (b *Backfill) AddRow(row kv.Pair) error {
 	return nil
 }
 
+// GetEntries returns the writes so far, without those for aggregate indexes.
+func (b *Backfill) GetEntries() []kv.Pair { return b.entries }
+
 // addRewrites adds the row and its entries in the existing indexes.
 func (b *Backfill) addRewrites(row kv.Pair, fields []value.Value) error {
 	b.entries = append(b.entries, row)
