@@ -162,6 +162,7 @@ func TestRandomHistories(t *testing.T) {
 				}
 				c.close()
 			}
+			sleepFor(0)
 			summary := f.GetSummary()
 			require.Zero(t, summary.SubscriptionCount+summary.QueryCount+summary.SubscriptionIntervalCount+summary.DistinctIntervalCount)
 		})

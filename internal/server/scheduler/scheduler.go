@@ -74,7 +74,8 @@ type Scheduler struct {
 	isStalled                          func(kv.Span) bool // cache.IsStalled, bound once
 
 	stampRequests     stampQueue
-	profiles          sync.Map // of *profile, by function name
+	closed            *batch.Mailbox[*Subscription] // of removeClosed
+	profiles          sync.Map                      // of *profile, by function name
 	subscriptionCount atomic.Int64
 
 	isClosed  atomic.Bool
@@ -129,6 +130,8 @@ func New(config Config) *Scheduler {
 	}
 	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
 	s.subqueries.limitBytes = int64(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
+	s.closed = batch.NewMailbox(s.pool, s.removeClosed)
+	s.closed.Route = batch.Route{Class: batch.Continuation}
 	s.isStalled = s.cache.IsStalled
 	s.timers.tree = newValidityTree()
 	s.lastProbe.Store(&timestampSample{time: s.startTime})

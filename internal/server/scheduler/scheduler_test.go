@@ -56,6 +56,7 @@ func TestNewSubscriberGetsTheSharedResultAtAFreshLabel(t *testing.T) {
 		require.EqualValues(t, 1, f.program["get"].RunCount.Load())
 
 		first.Close()
+		sleepFor(0)
 		f.write("a", "2")
 		first.requireEvents("1")
 		second.requireEvents("1", "2")
@@ -180,11 +181,23 @@ func TestClosedSubscriptionsLeaveNothingBehind(t *testing.T) {
 		for _, r := range recorders {
 			r.Close()
 		}
+		sleepFor(0)
 		f.write("0", "y")
 		summary = f.GetSummary()
 		require.Zero(t, summary.SubscriptionCount+summary.QueryCount+summary.SubscriptionIntervalCount+summary.DistinctIntervalCount)
 		require.Empty(t, f.queriesByKey)
 		require.EqualValues(t, 4, f.program["get"].RunCount.Load())
+	})
+}
+
+func TestCloseWaitsForNoChangeOfTheIndex(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		subscriber := f.subscribe(newRequest("get", "a"))
+		f.mutex.Lock()
+		subscriber.Close()
+		f.mutex.Unlock()
+		sleepFor(0)
+		require.Zero(t, f.GetSummary().QueryCount)
 	})
 }
 
@@ -308,6 +321,7 @@ func TestQueryAndAdvanceIncludeEarlierCommits(t *testing.T) {
 		f.store.StallSpan(kv.Span{Start: []byte("a")})
 		_, _, err = f.Query(newRequest("get", "a"), time.Second)
 		require.ErrorContains(t, err, "unavailable")
+		sleepFor(0)
 		require.Equal(t, 1, f.GetSummary().QueryCount)
 	})
 }

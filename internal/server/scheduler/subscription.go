@@ -3,6 +3,7 @@ package scheduler
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
+
+// removalChunkSize subscriptions hold Scheduler.mutex for about 200 µs.
+const removalChunkSize = 16
 
 // Request names a query and its caller.
 type Request struct {
@@ -98,7 +102,7 @@ type Subscription struct {
 	isClosed  atomic.Bool
 	hold      progressHold
 
-	// query is nil before admission and after Close. A change holds both Scheduler.mutex and the
+	// query is nil before admission, and from shortly after Close. A change holds both Scheduler.mutex and the
 	// query's mutex, which guards the next two fields.
 	query         *query
 	requiredLabel kv.Timestamp
@@ -128,12 +132,21 @@ func (u *Subscription) Close() {
 	if u.isClosed.Swap(true) {
 		return
 	}
-	s := u.scheduler
-	s.subscriptionCount.Add(-1)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if u.query != nil {
-		s.removeMember(u)
+	u.scheduler.subscriptionCount.Add(-1)
+	u.scheduler.closed.Post(u)
+}
+
+// removeClosed takes subscriptions out of their queries. A query that ends leaves the index, under the mutex that the feed needs.
+// If each caller of Close did that, a mass disconnect would make all workers wait for the mutex.
+func (s *Scheduler) removeClosed(closed []*Subscription) {
+	for chunk := range slices.Chunk(closed, removalChunkSize) {
+		s.mutex.Lock()
+		for _, u := range chunk {
+			if u.query != nil {
+				s.removeMember(u)
+			}
+		}
+		s.mutex.Unlock()
 	}
 }
 

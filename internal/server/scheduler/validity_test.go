@@ -32,6 +32,7 @@ func TestQueryThatReadsTheClockRunsOnceInEachPeriod(t *testing.T) {
 			require.Equal(t, strconv.FormatUint(label-label%secondMicroseconds, 10), subscriber.events[index])
 		}
 		subscriber.Close()
+		sleepFor(0)
 		require.Empty(t, f.timers.listDue(unknownTimestamp))
 	})
 }
