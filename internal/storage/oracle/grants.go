@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/oracleclient"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
-// grantRetention is how long a transaction is remembered after its last request, at least. Forgetting one only makes
-// it abort, or get a second timestamp.
+// grantRetention is how long a transaction with several participants is remembered after its last request, at least. Forgetting
+// a transaction only makes it abort, or get a second timestamp.
 const grantRetention = time.Second
 
 // grantTable holds the transactions that have asked for a timestamp. An issued one is kept so that a participant
@@ -18,7 +19,7 @@ const grantRetention = time.Second
 type grantTable struct {
 	current, previous grantGeneration
 	rotationTime      time.Duration
-	single            waitingTransaction // reused for each transaction with one participant, which never waits
+	singles           *[singleGrantCount]singleGrant // by nonce
 }
 
 type grantGeneration struct {
@@ -46,6 +47,23 @@ func (t issuedTable) add(id kv.TransactionID, stamp kv.Stamp) {
 		t[key] = partition
 	}
 	partition[id] = stamp
+}
+
+// singleGrantCount is the number of slots for the transactions with one participant: a quarter of a second at ten times the fleet's rate.
+const singleGrantCount = 1 << 17
+
+// singleGrant is forgotten early if another transaction takes its slot.
+type singleGrant struct {
+	id         kv.TransactionID
+	stamp      kv.Stamp
+	expiryTime time.Duration
+}
+
+func (t *grantTable) getSingleGrant(id kv.TransactionID) *singleGrant {
+	if t.singles == nil {
+		t.singles = new([singleGrantCount]singleGrant)
+	}
+	return &t.singles[id.Nonce%singleGrantCount]
 }
 
 // waitingTransaction lacks the request of some participant.
@@ -79,11 +97,7 @@ func (t *grantTable) findIssued(id kv.TransactionID) (kv.Stamp, bool) {
 	return stamp, isFound
 }
 
-func (t *grantTable) getWaiting(id kv.TransactionID, participantCount uint32) *waitingTransaction {
-	if participantCount <= 1 {
-		t.single.participants = t.single.buffer[:0]
-		return &t.single
-	}
+func (t *grantTable) getWaiting(id kv.TransactionID) *waitingTransaction {
 	waiting := t.current.waiting[id]
 	if waiting == nil {
 		if waiting = t.previous.waiting[id]; waiting == nil {
@@ -96,13 +110,58 @@ func (t *grantTable) getWaiting(id kv.TransactionID, participantCount uint32) *w
 	return waiting
 }
 
-func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest, now time.Duration) {
-	id, participant := request.GetId().ToKV(), addressedRequest{address, request}
+// receiveGrantRequests returns the grants for address.
+func (i *issuer) receiveGrantRequests(address string, requests []*wire.GrantRequest, now time.Duration) []*wire.Grant {
+	for _, request := range requests {
+		memory.Prefetch(i.grants.getSingleGrant(request.GetId().ToKV()))
+	}
+	grants, allocated := make([]*wire.Grant, 0, len(requests)), make([]wire.Grant, len(requests))
+	for index, request := range requests {
+		if request.GetParticipantCount() > 1 {
+			i.receiveSharedRequest(addressedRequest{address, request}, now)
+		} else if stamp := i.grantSingle(request, now); stamp.Timestamp != 0 {
+			grants = append(grants, setGrant(&allocated[index], request, stamp))
+		}
+	}
+	return append(grants, i.takePushes(address)...)
+}
+
+func setGrant(grant *wire.Grant, request *wire.GrantRequest, stamp kv.Stamp) *wire.Grant {
+	grant.Id, grant.RegionId, grant.Timestamp, grant.CatalogVersion = request.Id, request.RegionId, stamp.Timestamp, stamp.CatalogVersion
+	return grant
+}
+
+// grantSingle returns no stamp if the ceiling is too low.
+func (i *issuer) grantSingle(request *wire.GrantRequest, now time.Duration) kv.Stamp {
+	id := request.GetId().ToKV()
+	remembered := i.grants.getSingleGrant(id)
+	if remembered.id != id || remembered.stamp.Timestamp == 0 || now >= remembered.expiryTime {
+		if *remembered = (singleGrant{id, i.issueStamp(request, now), now + 2*grantRetention}); remembered.stamp.Timestamp != 0 {
+			i.publishIntent(request, remembered.stamp)
+		}
+	}
+	return remembered.stamp
+}
+
+func (i *issuer) issueStamp(request *wire.GrantRequest, now time.Duration) kv.Stamp {
+	return kv.Stamp{Timestamp: i.issue(min(max(request.TimestampCount, 1), oracleclient.MaxBatchCount), now), CatalogVersion: i.CatalogVersion}
+}
+
+func (i *issuer) publishIntent(request *wire.GrantRequest, stamp kv.Stamp) {
+	if request.IsNewLeader {
+		i.fence = stamp.Timestamp
+	}
+	i.intents.append(request.WrittenSpans)
+}
+
+// receiveSharedRequest takes the request of one of several participants.
+func (i *issuer) receiveSharedRequest(participant addressedRequest, now time.Duration) {
+	id, address, request := participant.GetId().ToKV(), participant.address, participant.GrantRequest
 	if stamp, isIssued := i.grants.findIssued(id); isIssued {
 		i.pushGrant(participant, stamp)
 		return
 	}
-	waiting := i.grants.getWaiting(id, request.ParticipantCount)
+	waiting := i.grants.getWaiting(id)
 	if index := slices.IndexFunc(waiting.participants, func(other addressedRequest) bool { return other.RegionId == request.RegionId }); index < 0 {
 		waiting.participants = append(waiting.participants, participant)
 	} else {
@@ -111,17 +170,14 @@ func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest,
 	if len(waiting.participants) < int(request.ParticipantCount) {
 		return
 	}
-	stamp := kv.Stamp{Timestamp: i.issue(min(max(request.TimestampCount, 1), oracleclient.MaxBatchCount), now), CatalogVersion: i.CatalogVersion}
+	stamp := i.issueStamp(request, now)
 	if stamp.Timestamp == 0 {
 		return
 	}
 	delete(i.grants.current.waiting, id)
 	i.grants.current.issued.add(id, stamp)
 	for _, participant := range waiting.participants {
-		if participant.IsNewLeader {
-			i.fence = stamp.Timestamp
-		}
-		i.intents.append(participant.WrittenSpans)
+		i.publishIntent(participant.GrantRequest, stamp)
 		i.pushGrant(participant, stamp)
 	}
 }
@@ -135,8 +191,7 @@ func (i *issuer) pushGrant(to addressedRequest, stamp kv.Stamp) {
 	if index < 0 {
 		index, i.pushes = len(i.pushes), append(i.pushes, addressedGrants{address: to.address})
 	}
-	grant := &wire.Grant{Id: to.Id, RegionId: to.RegionId, Timestamp: stamp.Timestamp, CatalogVersion: stamp.CatalogVersion}
-	i.pushes[index].grants = append(i.pushes[index].grants, grant)
+	i.pushes[index].grants = append(i.pushes[index].grants, setGrant(&wire.Grant{}, to.GrantRequest, stamp))
 }
 
 func (i *issuer) takePushes(address string) []*wire.Grant {

@@ -165,9 +165,7 @@ func (s *Server) ReceiveRequest(to wire.Requester, request *wire.TimestampsReque
 		return
 	}
 	now := s.host.Now()
-	for _, grant := range request.GetGrants() {
-		i.receiveGrantRequest(to.Address, grant, now)
-	}
+	grants := i.receiveGrantRequests(to.Address, request.GetGrants(), now)
 	var first kv.Timestamp
 	if count := request.GetCount(); count > 0 && count <= oracleclient.MaxBatchCount {
 		if last := i.issue(count, now); last != 0 {
@@ -175,7 +173,7 @@ func (s *Server) ReceiveRequest(to wire.Requester, request *wire.TimestampsReque
 		}
 	}
 	answer := s.newAnswer()
-	answer.FirstTimestamp, answer.Grants = first, i.takePushes(to.Address)
+	answer.FirstTimestamp, answer.Grants = first, grants
 	s.sendAnswer(to, answer)
 }
 
