@@ -47,6 +47,7 @@ The tree of ranges had a read-write lock, which every miss of a point also took.
 | The window grows only while its work takes under 100 ms, which four round trips of 25 ms exceed. 128 runs in 100 ms is about the lowest rate that was seen on separate machines | A permit covers one round trip | On a virtual clock, 4,000 runs of two reads of 60 ms end within 2 s instead of 3.75 s |
 | Three quarters of the waits for mutexes in the fleet followed a change of routes, which gave every commit in progress a task | Only the commits whose own route has changed continue | Not measured by itself |
 | Subscribing waited for batches of registrations | The queue of new subscriptions has its own mutex | Not measured by itself |
+| A second herd that subscribed just after the first had left gave bystanders a p99 of 450 to 1,270 ms | Closed subscriptions leave the index in one job at a time, and only one batch of registrations competes with the feed for its mutex | None for the first change: 283 ms before and 319 after, with 50,000 results on busy cores. The servers' own p99 was under 100 ms there, so the load generator is the likelier cause. The second was not measured |
 
 ## Result
 
@@ -57,6 +58,9 @@ The tree of ranges had a read-write lock, which every miss of a point also took.
 | Resume p99, s | 5.5, 5.5 | 3.3, 3.5 |
 | The same with `--round-trip 2ms` | 6.0, 5.9 | 4.2, 3.7 |
 | `hot --variants cold`, 200,000 TypeScript results on three servers: resume p99, s; CPU of all nodes, s | 9.6; 188 | 7.1; 126 |
+
+With the further changes, but for the last, that herd was run three times on a host whose other tenants made the cores wait 160 to 331 s a run, instead of 2 to 16. Its resume p99 was 9.8, 9.4 and 9.2 s, with 131 to 135 s of CPU, and 6.8, 6.9 and
+5.9 s with a subquery. Those runs say nothing of the changes. Its functions alone need 55 to 65 s of CPU, and the load generator shares the cores, so 5 s on 32 cores needs a faster engine.
 
 ## What failed
 

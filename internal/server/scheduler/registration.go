@@ -30,6 +30,8 @@ type registration struct {
 // more than the update (journal/rerun-scheduling.md).
 type registrar struct {
 	unused sync.Pool // of *registration
+	// indexMutex precedes Scheduler.mutex, so that the feed waits for one batch, and not for that of every worker.
+	indexMutex sync.Mutex
 
 	mutex         sync.Mutex
 	queue, spare  []*registration
@@ -75,6 +77,7 @@ func (s *Scheduler) registerReadSet(pending *registration) {
 }
 
 func (s *Scheduler) registerBatch(batch []*registration) {
+	s.registrar.indexMutex.Lock()
 	s.mutex.Lock()
 	for _, pending := range batch {
 		if q := pending.query; !q.isRemoved.Load() {
@@ -85,6 +88,7 @@ func (s *Scheduler) registerBatch(batch []*registration) {
 		}
 	}
 	s.mutex.Unlock()
+	s.registrar.indexMutex.Unlock()
 	var missed change
 	for index, pending := range batch {
 		// The other spans were registered all along, so none of their commits was missed. The queries of a herd add the same spans.
