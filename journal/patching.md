@@ -24,6 +24,8 @@ at the old and the new label, compares the rows by position, and fills the holes
 | `go test . -run TestPatchesEqualRuns -patch-seeds 1100`: generated Go queries | 1,086,318 patches compared with a run, none different |
 | `dispatch`, and `chaos` with three storage faults, under `READSET_PATCH_CHECK_INTERVAL=1` | No mismatch; 4.8 patches and 0.5 re-runs for each commit |
 | The simulation, whose checker sees the patches uncorrected | It catches two deliberate bugs in the changed keys, at seeds 1 and 3 |
+| After [first runs began to load their misses](first-runs.md): `dispatch`, and `chaos` with four storage faults and a killed server, in both languages, every patch checked | No mismatch and no wrong result. With TypeScript on overloaded cores, 290 updates were late after the server's kill |
+| The generated cases again: 1,200,000 TypeScript refreshes with 588,027 patches, 130,699 patches through subqueries, and 118,556 Go patches | No difference |
 
 `dispatch --scale 0.02` with Go functions, three alternating runs on four cores of a busy machine: the servers used 0.97, 0.94 and 0.89 cores without patching, and 0.92, 0.89 and 0.79 with it.
 The pushes of those runs varied by a third, so that gain is rough. A herd of 70,000 on a quiet machine took 22 to 24 µs a subscriber when it was patched, and 73 to 79 µs for a claim, which runs.
