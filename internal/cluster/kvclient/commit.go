@@ -164,7 +164,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 			part.WallClockMillis = uint64(a.host.WallClock().UnixMilli())
 			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
 		}
-		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1
+		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0].packPrepare()}}), 1
 		member.sendToLeader(member.leader)
 		if len(member.parts) > 1 {
 			member.onReceiving = member.sendParts
@@ -176,7 +176,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 // sendParts fills the window. All parts have the request id of the first.
 func (p *participant) sendParts(lockedPartCount int) {
 	for ; p.sentCount < min(len(p.parts), lockedPartCount+partWindow); p.sentCount++ {
-		p.operation.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount]}})
+		p.operation.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount].packPrepare()}})
 	}
 }
 

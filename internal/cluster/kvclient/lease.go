@@ -40,7 +40,7 @@ func (a *attempt) startLease() time.Duration {
 	}
 	for _, member := range a.participants { // a renewal queues behind the parts in flight
 		for _, part := range member.parts[:min(len(member.parts), partWindow)] {
-			lease += time.Duration(part.SizeVT()) * prepareTimePerByte
+			lease += time.Duration(part.packPrepare().SizeVT()) * prepareTimePerByte
 		}
 	}
 	c.renewLeases(a.participants, &wire.RenewLease{Id: a.id}, func(member *participant) bool {

@@ -15,11 +15,26 @@ const (
 	maxPartBytes            = 128 << 10
 )
 
+// part is one Prepare of a participant. Its writes are packed only when it is sent, since a plan is made under the mutex of the
+// Client, and copying the values of a large transaction would stop all its other calls.
+type part struct {
+	*wire.Prepare
+	writes []kv.Pair // consecutive in the transaction
+}
+
+// packPrepare returns the complete message.
+func (p part) packPrepare() *wire.Prepare {
+	if p.Writes == nil && len(p.writes) > 0 {
+		p.Writes = kv.PackPairs(p.writes)
+	}
+	return p.Prepare
+}
+
 // participant is what a transaction does in one region.
 type participant struct {
 	*request // nil until the first part is sent
 	leader   *route
-	parts    []*wire.Prepare
+	parts    []part
 	hasKeys  bool // and not only request records
 	// Of the last part:
 	itemCount, byteCount int
@@ -34,6 +49,7 @@ type plan struct {
 	maxPartItemCount int
 	participants     []*participant
 	byRoute          map[*route]*participant
+	last             *participant // of the last item
 	// problem says why the transaction cannot be sent now; it is empty if it can.
 	problem string
 }
@@ -62,7 +78,7 @@ func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
 func (c *committer) planTransaction(transaction *kv.Transaction, listRoutingKeys func(*kv.Request) [][]byte) plan {
 	p, absentKeys := plan{table: &c.router.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
 	groupVersions := transaction.GroupVersions
-	for _, write := range transaction.Writes {
+	for index, write := range transaction.Writes {
 		var versions kv.Pair
 		if len(groupVersions) > 0 && bytes.Equal(groupVersions[0].Key, write.Key) {
 			versions, groupVersions = groupVersions[0], groupVersions[1:]
@@ -74,7 +90,7 @@ func (c *committer) planTransaction(transaction *kv.Transaction, listRoutingKeys
 		if versions.Key != nil {
 			part.GroupVersions = kv.PackedPairs(part.GroupVersions).Append(versions)
 		}
-		if part.Writes = kv.PackedPairs(part.Writes).Append(write); len(absentKeys) > 0 && bytes.Equal(absentKeys[0], write.Key) {
+		if part.writes = transaction.Writes[index-len(part.writes) : index+1]; len(absentKeys) > 0 && bytes.Equal(absentKeys[0], write.Key) {
 			part.AbsentKeys, absentKeys = kv.PackedSpans(part.AbsentKeys).Append(kv.Span{Start: write.Key}), absentKeys[1:]
 		}
 	}
@@ -113,7 +129,7 @@ func (p *plan) addReads(spans kv.SpanSet) bool {
 			if part == nil {
 				return false
 			}
-			regionSpan := p.table.findRoute(span.Start).Region.GetSpan()
+			regionSpan := p.last.leader.Region.GetSpan()
 			if part.Reads = kv.PackedSpans(part.Reads).Append(span.Intersect(regionSpan)); span.IsPoint() {
 				break
 			}
@@ -125,20 +141,23 @@ func (p *plan) addReads(spans kv.SpanSet) bool {
 
 // addItem returns the part that takes an item at key. It returns nil, and sets problem, if the region of key has no
 // reachable leader.
-func (p *plan) addItem(key []byte, byteCount int) *wire.Prepare {
-	leader := p.table.findRoute(key)
-	if !leader.isUsable() {
-		p.problem = describeLeaderless(leader)
-		return nil
+func (p *plan) addItem(key []byte, byteCount int) *part {
+	if p.last == nil || !p.last.leader.Region.GetSpan().Contains(key) {
+		leader := p.table.findRoute(key)
+		if !leader.isUsable() {
+			p.problem = describeLeaderless(leader)
+			return nil
+		}
+		p.last = p.getParticipant(leader)
 	}
-	owner := p.getParticipant(leader)
+	owner, leader := p.last, p.last.leader
 	if len(owner.parts) == 0 || owner.itemCount >= p.maxPartItemCount || owner.byteCount >= maxPartBytes {
-		owner.parts = append(owner.parts, &wire.Prepare{RegionId: leader.Region.Id, Term: leader.Term, PartIndex: uint32(len(owner.parts))})
+		owner.parts = append(owner.parts, part{Prepare: &wire.Prepare{RegionId: leader.Region.Id, Term: leader.Term, PartIndex: uint32(len(owner.parts))}})
 		owner.itemCount, owner.byteCount = 0, 0
 	}
 	owner.itemCount++
 	owner.byteCount += byteCount
-	return owner.parts[len(owner.parts)-1]
+	return &owner.parts[len(owner.parts)-1]
 }
 
 func (p *plan) getParticipant(leader *route) *participant {

@@ -94,7 +94,9 @@ func TestPartsHoldTheWholeTransaction(t *testing.T) {
 // checkParts adds their contents to whole.
 func checkParts(t *rapid.T, member *participant, maxItemCount int, whole *kv.Transaction) {
 	region := member.leader.Region
-	for index, part := range member.parts {
+	for index, planned := range member.parts {
+		require.Nil(t, planned.Writes, "a plan copies no value")
+		part := planned.packPrepare()
 		require.Equal(t, [3]uint64{region.Id, member.leader.Term, uint64(index)}, [3]uint64{part.RegionId, part.Term, uint64(part.PartIndex)})
 		items := slices.Collect(kv.PackedSpans(part.Reads).All())
 		whole.Reads = append(whole.Reads, items...)

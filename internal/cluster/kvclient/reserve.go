@@ -60,7 +60,7 @@ func (o *operation) reserveParts(participants []*participant, header *wire.Reser
 			if index := len(member.parts) - remainingCount; index == 0 || index > 0 && member.answer.GetDone() != nil {
 				part, reserve := member.parts[index], header.CloneVT()
 				reserve.Reads, reserve.IsExtension = part.Reads, index > 0
-				for write := range kv.PackedPairs(part.Writes).All() {
+				for _, write := range part.writes {
 					reserve.WrittenKeys = kv.PackedSpans(reserve.WrittenKeys).Append(kv.Span{Start: write.Key})
 				}
 				o.sendReserve(member, reserve)
