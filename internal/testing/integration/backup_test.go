@@ -172,6 +172,52 @@ func TestInterruptedRestoreContinuesOnlyWithTheSameBackup(t *testing.T) {
 	require.Zero(t, target.getFreshStamp().CatalogVersion)
 }
 
+func TestIngestedTablesSurviveKilledNodes(t *testing.T) {
+	t.Parallel()
+	source, target, directory := startInProcess(t, storage.Tuning{}), startCluster(t, localcluster.Options{}), t.TempDir()
+	expected := map[string]string{}
+	for index := range 6 {
+		name := fmt.Sprint("table/", index)
+		expected[name] = newValue(300 << 10) // enough for a file
+		require.NoError(t, source.client.SplitRegions([][]byte{getKey(name)}, testTimeout))
+		source.putValues(map[string]string{name: expected[name]})
+	}
+	_, err := backup.Create(t.Context(), source.client, parseLocation(t, directory), backup.Options{})
+	require.NoError(t, err)
+	killCount := 0
+	_, err = backup.Restore(t.Context(), target.client, parseLocation(t, directory), backup.Options{OnProgress: func(progress backup.Progress) {
+		if progress.Phase == "writing chunks" && killCount < len(target.StorageNodes) {
+			target.StorageNodes[killCount].Kill()
+			assert.NoError(t, target.StorageNodes[killCount].Start())
+			killCount++
+		}
+	}})
+	require.NoError(t, err)
+	for _, node := range target.StorageNodes {
+		node.Kill()
+	}
+	for _, node := range target.StorageNodes[1:] {
+		require.NoError(t, node.Start())
+	}
+	require.True(t, assert.ObjectsAreEqual(expected, readValues(t, target.client, "table/")))
+}
+
+func TestSpreadSpansGetRegionsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	c, span := startInProcess(t, storage.Tuning{}), kv.Span{Start: getKey("b"), End: getKey("c")}
+	sample := []kv.Pair{{Key: getKey("b4")}, {Key: getKey("b3")}, {Key: getKey("b2")}, {Key: getKey("b1")}}
+	for range 2 { // a repetition adds no region
+		require.NoError(t, c.client.SpreadSpans([]kv.Span{span}, sample, 1<<30, testTimeout))
+		status, err := c.client.GetStatus(testTimeout)
+		require.NoError(t, err)
+		var starts [][]byte
+		for _, report := range status.Regions[len(status.Regions)-3:] {
+			starts = append(starts, report.Region.Start)
+		}
+		require.Equal(t, [][]byte{span.Start, getKey("b3"), span.End}, starts)
+	}
+}
+
 // startInProcess returns a cluster of one node, of which only the client may be used.
 func startInProcess(t *testing.T, tuning storage.Tuning) *testCluster {
 	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), Tuning: tuning})

@@ -22,7 +22,7 @@ func (r *run) measureImport(ctx context.Context) error {
 	if err := r.writeCSV(path, r.Order == "key"); err != nil {
 		return err
 	}
-	if err := r.measureCommand(ctx, "import", nil, r.addServerFlags("import", path)...); err != nil {
+	if err := r.measureCommand(ctx, importName, nil, r.addServerFlags("import", path)...); err != nil {
 		return err
 	}
 	r.readRowCount = hotRowCount

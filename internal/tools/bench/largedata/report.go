@@ -7,8 +7,11 @@ import (
 	"text/tabwriter"
 )
 
-// steadyName is the Measurement of the foreground alone.
-const steadyName = "steady"
+// The names of the measurements that every run has.
+const (
+	importName = "import"
+	steadyName = "steady" // the foreground alone
+)
 
 // Measurement describes one job. A field that does not apply is 0.
 type Measurement struct {

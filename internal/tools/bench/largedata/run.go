@@ -26,16 +26,18 @@ var JobNames = []string{"cold", "index", "check", "export", "backup", "restore"}
 
 // Options configures a run.
 type Options struct {
-	Command         []string // starts the readset command line
-	RowCount        int
-	Order           string // of the imported file: "key" or "time"
+	Command  []string // starts the readset command line
+	RowCount int
+	Order    string // of the imported file: "key" or "time"
+	// ImportsAlone stops the foreground during the import, which then has nothing to yield to.
+	ImportsAlone    bool
 	Jobs            []string
 	ClaimsPerSecond int // of the foreground, which has twice as many boards
 	// Duration is that of each measurement of the foreground without a job.
 	Duration                      time.Duration
 	StorageNodeCount, ServerCount int
 	RestoreNodeCounts             []int
-	// CoresPerNode, unless 0, pins each storage node to so many CPUs of its own, from CPU 0 on.
+	// CoresPerNode, unless 0, pins each storage node of a restore to so many CPUs of its own, from CPU 0 on.
 	CoresPerNode    int
 	BlockCacheBytes int64
 	Directory       string // is given a temporary directory with all files
@@ -140,9 +142,13 @@ func (r *run) replaceCluster(ctx context.Context, nodeCount, serverCount int) er
 }
 
 func (r *run) startCluster(ctx context.Context, nodeCount, serverCount int) (err error) {
+	var adjustCommand func(string, int, []string) []string
+	if serverCount == 0 {
+		adjustCommand = r.pinStorageNode
+	}
 	if r.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: r.getClusterDirectory(), Command: r.Command, StorageNodeCount: nodeCount, ServerCount: serverCount,
-		StorageArguments: []string{"--cache-size", fmt.Sprint(r.BlockCacheBytes)}, AdjustCommand: r.pinStorageNode,
+		StorageArguments: []string{"--cache-size", fmt.Sprint(r.BlockCacheBytes)}, AdjustCommand: adjustCommand,
 	}); err != nil {
 		return err
 	}
@@ -225,7 +231,7 @@ func (r *run) measureJob(ctx context.Context, name string, job func() (commandUs
 		return err
 	}
 	var latency checker.Distribution
-	if r.foreground == nil {
+	if r.foreground == nil || name == importName && r.ImportsAlone {
 		err = timeJob()
 	} else {
 		latency, err = r.foreground.measureBeside(ctx, r.readRowCount, timeJob)
@@ -237,6 +243,6 @@ func (r *run) measureJob(ctx context.Context, name string, job func() (commandUs
 		measurement.ClaimP50Ms, measurement.ClaimP99Ms = 1000*latency.GetPercentile(50).Seconds(), 1000*latency.GetPercentile(99).Seconds()
 	}
 	r.report.Measurements = append(r.report.Measurements, measurement)
-	r.Logger.Info("measured", "job", name, "seconds", measurement.Seconds, "claim_p99_ms", measurement.ClaimP99Ms)
+	r.Logger.Info("measured", "job", name, "seconds", measurement.Seconds, "claim_p99_ms", measurement.ClaimP99Ms, "command_mib", measurement.CommandMemory)
 	return nil
 }
