@@ -12,6 +12,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Baseline](baseline.md)
 - [Batching on a storage node](batching.md)
 - [Bloom filters for point reads](bloom-filters.md)
+- [Backup, restore and import across key ranges](bulk-work.md)
 - [One change log, for streams and continuous backup](change-log.md)
 - [Long runs under faults](chaos.md)
 - [Checking a real cluster from outside](checker.md)

@@ -1,0 +1,56 @@
+# Backup, restore and import across key ranges
+
+## Problem
+
+Each bulk job was serial somewhere. A restore wrote 25 MB/s through transactions, into one region at a time. An import parsed every row twice on one goroutine, kept a hash of every key, and raised the p99 of other mutations up to 37 times.
+A backup had one task for each region, and [large regions](large-regions.md) had just cut their number to a few. By extrapolation, 4 TB took 45 hours to restore and 5 to 9 days to import.
+
+## Dividing a span
+
+| Option | Verdict, by argument |
+|---|---|
+| Regions, or buckets | A table of 2 GB may be one region and four buckets |
+| Bisect by probing reads | It needs no protocol, but gives no sizes, so no time left, and skewed keys take many probes |
+| **The bounds of Pebble's tables** | Chosen. They cost no read of rows, and Pebble estimates the bytes between them. It is a flag of an ordinary read, so it inherits routing and retries |
+
+## Restore
+
+| Option | Verdict, by argument |
+|---|---|
+| More transactions at once | Each pair would still pass a lock, two log entries, a memtable, a flush and the compactions |
+| Send files to each replica, beside Raft | It halves the bytes written, but needs its own rules for a replica that is down, moves or splits |
+| Build the file in the command | Replicas would trust another binary's table format, and the simulated engine could not read it |
+| **Pairs in a Raft entry; each replica builds the file** | Chosen. Logs, snapshots and crashes need no new rule |
+
+The first design gave all pairs the backup's timestamp, so that a repetition would be identical. A restore that resumes after the collection bound has passed that timestamp would then be refused for good. And a copy that arrives after the log's
+delete of a key, and after the sweep of that tombstone, brings the row back. Each attempt now has a fresh stamp, and a leader refuses it if a later write may be in its log. That check cannot be made when the entry is applied, since a leader writes
+some commits ahead of its log, and replicas would differ. The simulation catches its absence at seed 2 (`late-ingestion-accepted`).
+
+Only the keys of tables are ingested. A server that was started too early has cached the absence of jobs and variables, and only a transaction tells it otherwise.
+
+A restore keeps no record of its progress: a chunk is done if its last key exists.
+
+**Costs.** A region's actor builds each file, which takes it out of service for that time, so ingestion suits only a cluster that serves nothing. Files are about 2 MB, where compactions would write larger ones. The whole backup is still read twice, by one process.
+
+## Import
+
+The sequential part is now only the search for record ends. It took 1.6 us a row, and 0.66 us once lines without quotes were copied whole. Conversion, 6 us a row, runs in parallel. What depends on order, the generated keys and the end of a table, is a short step that each batch takes
+after its predecessor. One rule depended on order without need: the decimal separator in fields that also hold text. It is now found with the file's own separator.
+
+A sorted file writes into one region at a time, however many batches are in flight.
+
+| Option | Verdict, by argument |
+|---|---|
+| Spool the converted batches, and write them in any order | It saves the second parse, but needs scratch space of the file's size |
+| **Remember up to 32 positions during the check, and read on from each** | Chosen. A hash of the first batch shows that the file has not shifted, since half a line can be a valid row |
+
+Batches keep their bounds, so an import that an earlier release began still resumes. Duplicate keys are found by an external sort of 32 bytes a key. The keys of an import also filled the server's cache with absent rows; they now bypass it.
+
+121 variants of a CSV and a JSON Lines file, as spreadsheets and people save them, were each read correctly or refused with their cause.
+
+## Yielding
+
+A fixed rate or priority cannot know what a cluster bears, and the delay arises in many places: a region's actor, the shared log, Pebble's commit queue, and the collector. So the throttle measures the one thing that is promised, the latency of mutations, and adapts the number of batches.
+Its floor is one batch, so that a slow foreground cannot stop a job.
+
+**Cost.** It is as strict when latency is low: with a steady p99 of 6 ms, it slows an import several times to save a few milliseconds. It sees only the mutations of its own server. A backup passes no server, so it has only a lower class in the stores' read queues.
