@@ -425,3 +425,8 @@ One run each, at 06373be3, with no wrong result or lost commit:
 Before the first fault of that run, answers took up to 18 s while a server lost 3.2 cores. I did not find which server refused after the pause; none lost more than 1.2 cores then, and each sent 75,000 to 92,000 segments a second, with the tunnel's.
 
 **Third question.** Does a real cluster carry 150,000 commits a second? One machine gives 3,100 a second and core, so it takes 17 storage nodes, 8 servers and 5 generators of 8 cores.
+
+It does. One run at 2566208e (the report of an earlier one was lost in transfer): 50,000, 100,000, 150,000 and 180,000 commits a second were all committed, with no refusal or violation. The answer's p50 rose from 24 to 46 ms, and its p99 was 120 to 222 ms, with one
+storage machine losing 3.7 cores. At 180,000, storage took 48 cores and the servers 27.
+
+**Fourth question.** Does the fleet hold on 36 servers with a socket for each user? Each push is then a packet, which only separate machines charge for.
