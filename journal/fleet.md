@@ -430,3 +430,9 @@ It does. One run at 2566208e (the report of an earlier one was lost in transfer)
 storage machine losing 3.7 cores. At 180,000, storage took 48 cores and the servers 27.
 
 **Fourth question.** Does the fleet hold on 36 servers with a socket for each user? Each push is then a packet, which only separate machines charge for.
+
+It does not. One run at b6ca7ef4, on 25 generator machines, gave no report. The servers were healthy: 1.7 cores each, and a p99 under 250 ms from commit to push. But five generator machines, with 13,600 clients each, saturated their tunnels,
+and had not recovered three minutes after the traffic stopped. One of them made 1.57M dials and retransmitted 7.2M SYNs, at 44,000 a second, and answered 8.6M late segments with a reset. Each client kept about three dials open,
+and abandoned each before its answer came. Heartbeats were 11,500 of a server's 28,400 writes a second.
+
+**Fifth question.** Where is the next limit of the commit rate, now that servers follow only the indexes that they read? 500,000 a second would take 41 storage nodes, 18 servers and 10 generators, of 8 cores each.
