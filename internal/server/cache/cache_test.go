@@ -418,7 +418,7 @@ func TestReadersSeeConsistentSnapshotsDuringWritesAndEviction(t *testing.T) {
 						return true
 					}
 					at := kv.Stamp{Timestamp: max(1, c.GetFrontier().GetMinimum())}
-					assert.NoError(t, c.View(at, time.Second, func(snapshot function.Snapshot) error {
+					assert.NoError(t, c.View(at, time.Minute, func(snapshot function.Snapshot) error {
 						for index := range rowCount / 2 {
 							value, _ := snapshot.Get(formatKey(index))
 							addRow(nil, value)

@@ -264,7 +264,8 @@ func TestHTTPResultsAreCharged(t *testing.T) {
 	last := readEvent()
 	require.True(t, last.IsEnded)
 	require.Contains(t, last.Error.Message, "of memory")
-	require.Contains(t, s.sendHTTP(http.MethodGet, path, "").Error.Message, "of memory")
+	// A heartbeat before the result would start the stream, and the refusal would be an event.
+	require.Contains(t, s.sendHTTP(http.MethodGet, path+"&maxStalenessMs=120000", "").Error.Message, "of memory")
 	require.Contains(t, s.sendHTTP(http.MethodPost, "/v1/query", "{"+formatCopy(0)+"}").Error.Message, "of memory")
 }
 
