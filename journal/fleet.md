@@ -436,3 +436,17 @@ and had not recovered three minutes after the traffic stopped. One of them made 
 and abandoned each before its answer came. Heartbeats were 11,500 of a server's 28,400 writes a second.
 
 **Fifth question.** Where is the next limit of the commit rate, now that servers follow only the indexes that they read? 500,000 a second would take 41 storage nodes, 18 servers and 10 generators, of 8 cores each.
+
+One run at e8eeca6c, 10 s a step, with no violation in 18.5M replies:
+
+| Offered | Committed | Answer p50 / p99, ms | Refusals | Cores of storage, of servers |
+|---|---|---|---|---|
+| 100,000 | 99,991 | 43 / 186 | 0 | 51, 23 |
+| 300,000 | 294,911 | 68 / 3,850 | 29,831 | 89, 41 |
+| 400,000 | 382,416 | 69 / not answered | 210,217 | 104, 46 |
+| 500,000 | 488,867 | 80 / not answered | 185,650 | 109, 53 |
+
+The oracle's process took 2.7 cores, and its machine sent 91,000 segments a second. No process took more than 4.1 of its 8 cores, while storage machines lost up to 3.8 to their hosts and servers 2.2. The refusals are of servers whose commits took longer
+than the 100 ms at which the admission window shrinks: the p90 of a commit was 51 to 102 ms.
+
+**Sixth question.** What are the figures of the fleet on 12 servers with today's server, in three runs, with TypeScript, under faults and with a hot write?
