@@ -324,7 +324,13 @@ func (s *Server) measureDelays() gateway.Delays {
 		return gateway.Delays{Feed: membership.MaxDelay}
 	}
 	delays := s.scheduler.GetDelays()
-	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
+	store, isRemote := s.config.Store.(interface {
+		IsInMinority() bool
+		GetLinkDelay() time.Duration
+	})
+	if isRemote { // so much of a late frontier is due to this server's link, and would not follow its clients
+		delays.Feed = max(delays.Feed, min(delays.Frontier, store.GetLinkDelay()))
+	}
 	return gateway.Delays{
 		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, s.pool.GetAdmission().Delay, delays.Resume),
 		IsInMinority: isRemote && store.IsInMinority(),

@@ -93,6 +93,9 @@ func (r *router) listStoreAddresses() []string {
 	return addresses
 }
 
+// GetLinkDelay is mesh.Mesh.GetLinkDelay.
+func (r *router) GetLinkDelay() time.Duration { return r.mesh.GetLinkDelay() }
+
 // IsIsolated reports whether the client knows the cluster's nodes, and can reach none of them.
 func (r *router) IsIsolated() bool {
 	r.mutex.Lock()

@@ -21,6 +21,7 @@ type testNetwork struct {
 	meshes        map[string]*Mesh
 	handlers      map[string]func(string, *wire.Envelope)
 	isCut         map[link]bool
+	delays        map[link]time.Duration // beyond the millisecond
 	envelopeCount int
 	relayedCount  int
 	isOccupied    map[link]bool // by one envelope, behind which the others are lost
@@ -42,7 +43,7 @@ func (t testTransport) Send(address string, envelope *wire.Envelope) {
 		n.relayedCount++
 	}
 	if handler := n.handlers[address]; handler != nil && !n.isCut[link{t.address, address}] && !n.isOccupied[link{t.address, address}] {
-		time.AfterFunc(time.Millisecond, func() { handler(t.address, copied) })
+		time.AfterFunc(time.Millisecond+n.delays[link{t.address, address}], func() { handler(t.address, copied) })
 	}
 }
 
@@ -277,5 +278,22 @@ func TestRelaySearchStartsNoPingsOfTheCandidates(t *testing.T) {
 		// Each tick sends one direct ping, and relayProbeCount that are forwarded.
 		require.LessOrEqual(t, n.envelopeCount, nodeCount+backoffTicks*(1+2*relayProbeCount))
 		require.Positive(t, n.relayedCount)
+	})
+}
+
+func TestLinkDelayCountsASlowLinkButNoFailedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, slowLink := newTestNetwork(t, 3), link{"n1", "server"}
+		measureDelay := func() time.Duration {
+			for range 100 {
+				n.exchangeMessages(tickInterval)
+			}
+			return n.meshes["server"].GetLinkDelay()
+		}
+		require.LessOrEqual(t, measureDelay(), tickInterval)
+		n.update(func() { n.delays = map[link]time.Duration{slowLink: time.Second} })
+		require.InDelta(t, time.Second, measureDelay(), float64(2*tickInterval))
+		n.setCut(true, slowLink)
+		require.LessOrEqual(t, measureDelay(), tickInterval)
 	})
 }

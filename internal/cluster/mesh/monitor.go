@@ -46,6 +46,7 @@ type peer struct {
 	isReceiving       bool
 	unconfirmedTicks  int
 	busyTicks         int // since the last confirmation
+	roundTrip         roundTrip
 
 	relay                 *peer // through which a ping was recently answered, or nil
 	relayUnconfirmedTicks int
@@ -114,9 +115,11 @@ func (m *Mesh) runTick() {
 		}
 		if !monitored.isMonitored(m.tickCount) {
 			monitored.resetFailureState()
+			monitored.roundTrip = roundTrip{}
 			continue
 		}
 		m.advanceTimeouts(monitored)
+		monitored.measureRoundTrip()
 		pings = m.appendPings(pings, monitored)
 		if monitored.unconfirmedTicks%resetTicks == 0 {
 			resetAddresses = append(resetAddresses, monitored.address)

@@ -32,9 +32,10 @@ const (
 
 // simulation runs gateways, their leases and Go clients, with default settings, on virtual time.
 type simulation struct {
-	t       *testing.T
-	store   *kvtest.Store
-	servers []*simulatedServer
+	t             *testing.T
+	store         *kvtest.Store
+	servers       []*simulatedServer
+	subscriptions []*client.Subscription // one for each client
 	// dialCount makes the balancer take the servers in turn.
 	dialCount, disconnectCount atomic.Int64
 
@@ -95,7 +96,7 @@ func (s *simulation) startClient(index int, urls []string) {
 			}
 		},
 	})
-	_, err := connected.Subscribe("keys:get", keyArguments{"counter"}, func(update client.Update) {
+	subscription, err := connected.Subscribe("keys:get", keyArguments{"counter"}, func(update client.Update) {
 		if value, err := strconv.Atoi(string(update.Value)); err == nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -104,6 +105,7 @@ func (s *simulation) startClient(index int, urls []string) {
 		}
 	})
 	require.NoError(s.t, err)
+	s.subscriptions = append(s.subscriptions, subscription)
 }
 
 // recordDelay counts the age of the oldest value that a client lacks.

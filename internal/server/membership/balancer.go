@@ -124,8 +124,6 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
 	if delay < LateDelay {
 		targets = receivers
-	} else if isRecovering && !sample.IsInMinority {
-		targets = nil
 	} else {
 		// A stalled server has asked a quarter of its clients at a delay of 1 s, and all at 1.5 s. A target's backlog shows only
 		// after maxSpareDelay, so a higher rate would overrun it.
@@ -145,6 +143,10 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	}
 	if len(targets) == 0 || moveCount <= 0 {
 		return Plan{Delay: plan.Delay, IsAvoided: plan.IsAvoided}
+	}
+	if delay >= LateDelay && isRecovering && !sample.IsInMinority {
+		plan.StreamShare = 0
+		return plan // it is still shedding, since its delay may rise again at the next Sample
 	}
 	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), int(elapsed/SampleInterval)+credit), ListURLs(targets)
 	return plan

@@ -1,13 +1,10 @@
 package membership
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // runBalancer returns how many clients were asked to move in duration, and how many remain. Those asked leave if canLeave.
@@ -188,14 +185,4 @@ func TestServerThatRecoversLastFromAnOutageIsNotAvoided(t *testing.T) {
 func TestServerThatIsCutOffWhileTheOthersAreLateStillMovesItsClients(t *testing.T) {
 	_, remainingCount := runBalancer(new(Balancer), 2*leaseDuration, &View{Leases: []Lease{{}}, Timestamp: 5e6}, true, stopFeed)
 	require.Zero(t, remainingCount)
-}
-
-func TestKnownIssueServerThatMissesOneRegionKeepsItsClients(t *testing.T) {
-	stopFrontier := func(elapsed time.Duration) Sample { return Sample{LoadDelay: elapsed, ConnectionCount: 1000} }
-	_, remainingCount := runBalancer(new(Balancer), time.Minute, &View{Leases: []Lease{{}}, ReadTime: 1}, true, stopFrontier)
-	var violation error
-	if remainingCount > 0 {
-		violation = fmt.Errorf("%d clients stayed for a minute, although another server was timely", remainingCount)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -88,6 +88,7 @@ var faults = []fault{
 	{name: "slow-link-server", perform: newLinkThrottler(busiestServer, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "slow-link-storage", perform: newLinkThrottler(anyStorageNode, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "slow-link-oracle", perform: newLinkThrottler(oracleLeader, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-pair", perform: (*injection).throttlePair, slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "lossy-link-server", perform: newPacketDropper(busiestServer, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "lossy-link-storage", perform: newPacketDropper(anyStorageNode, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "lossy-link-oracle", perform: newPacketDropper(oracleLeader, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},

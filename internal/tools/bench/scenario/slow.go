@@ -67,6 +67,13 @@ func newLinkThrottler(pick picker, peers netip.Prefix) func(*injection, context.
 	}
 }
 
+// throttlePair slows the link between a server and one storage node, which carries only a part of that server's traffic.
+func (i *injection) throttlePair(ctx context.Context) error {
+	storageHosts, serverHosts, megabitsPerSecond := i.pickStorageNode().GetHosts(), i.pickServer().GetHosts(), i.options.Slow.MegabitsPerSecond/32
+	i.addDetail("%g Mbit/s", megabitsPerSecond)
+	return i.impairTemporarily(ctx, serverHosts, storageHosts, testbed.LinkConditions{BitsPerSecond: 1e6 * megabitsPerSecond})
+}
+
 func newPacketDropper(pick picker, peers netip.Prefix) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
 		hosts := pick(i).GetHosts()
