@@ -22,7 +22,7 @@ type dialRace struct {
 	// listCandidates returns at least one server, the best first. A hello may change it.
 	listCandidates func() []server
 	isAcceptable   func(*dialedSocket) bool
-	// isUrgent means that the client's own server is silent, or is late and may get the client's dials. Otherwise all clients of a server may be dialing at once, and early
+	// isUrgent means that the client's own server is silent. Otherwise all clients of a server may be dialing at once, and early
 	// hedges would multiply that load.
 	isUrgent bool
 	// acceptsAny makes the first answer win if no acceptable one follows within a step.

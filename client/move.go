@@ -72,7 +72,6 @@ func (c *connection) tryMove(race dialRace, candidates []server, cause error, dr
 		return // without a token, the client would lose a working connection
 	}
 	race.listCandidates, race.mayBeBalanced = func() []server { return candidates }, c.client.servers.hasSingleURL()
-	race.isUrgent = race.mayBeBalanced && c.maxTargetDelayMillis.Load() > 0
 	successor, err := c.client.runRace(c.lifetime, race)
 	if err == nil {
 		c.adoptSuccessor(c.lifetime, successor, cause, drainTimeout)

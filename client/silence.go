@@ -41,8 +41,11 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	// A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy path, most
 	// silences end before then.
 	pingTimeout := hedgeDelay + repairRoundTripCount*c.client.getRoundTrip()
-	raceTime := min(pingTimeout, 3*hedgeDelay)
-	if pingTimeout > raceTime && !isSilentFor(pingTimeout-raceTime) {
+	raceTime, pingTime := min(pingTimeout, 3*hedgeDelay), time.Now()
+	if pingTime.Sub(c.falseAlarmTime) >= dialTimeout {
+		c.silenceBackoff = 0
+	}
+	if delay := pingTimeout - raceTime + c.silenceBackoff; delay > 0 && !isSilentFor(delay) {
 		return count, err
 	}
 	silence, endSilence := context.WithCancel(c.activity)
@@ -53,11 +56,13 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 		c.leaveSilentServer(silence, isPingOverdue)
 	}()
 	if isSilentFor(raceTime) {
-		if close(isPingOverdue); isSilentFor(maxStaleness) {
+		if close(isPingOverdue); isSilentFor(maxStaleness - c.silenceBackoff) {
 			c.raceEnd = raceEnd
 			return 0, errSilent
 		}
 	}
+	// The cause may be a busy proxy or network, which the dials of its clients would keep busy.
+	c.falseAlarmTime, c.silenceBackoff = time.Now(), min(2*time.Since(pingTime), maxStaleness)
 	c.client.mutex.Lock() // no successor is adopted after this
 	defer c.client.mutex.Unlock()
 	endSilence()

@@ -153,6 +153,21 @@ func TestShortSilenceOnASlowPathCostsNoDial(t *testing.T) {
 	})
 }
 
+func TestRepeatedSilencesOfABusyProxyCostOneRaceInTenSeconds(t *testing.T) {
+	const proxyURL = "http://proxy:1"
+	runWithMocks(t, []string{proxyURL}, func(m *mockCluster) {
+		m.connect(Options{URLs: []string{proxyURL}})
+		proxy := m.servers[proxyURL]
+		proxy.delay, proxy.handshakeDelay, proxy.sendsHeartbeats = 1500*time.Millisecond, time.Second, false // only pings are answered
+		m.advanceTime(4 * time.Second)
+		dialCount := proxy.dialCount
+		require.Greater(m.t, dialCount, 1)
+		m.advanceTime(8 * time.Second)
+		require.Equal(m.t, dialCount, proxy.dialCount)
+		require.Empty(m.t, m.disconnects)
+	})
+}
+
 func TestClientDisconnectsIfNoServerAnswers(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs})

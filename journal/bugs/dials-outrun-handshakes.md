@@ -14,6 +14,11 @@ Servers that became late from this load also moved their clients to each other, 
 **Fix.** A race starts at most 570 ms before the ping's timeout, so on a path or server that has lately been slow it starts after 1.6 s. The round trip behind that timeout is a moving average.
 A race outlasts its connection. The same run at 0.04 had 62,173 dials before and 19,327 after, one run each, but the machine was less busy for the second.
 
-**Left.** The ten dials stay. With one for each step, 1 in 4,000 clients of four servers would reach the paused one six times, and miss 2 s by a second.
+That was not enough. With three clusters of scale 0.01 on 8 overloaded cores, one collapsed with no fault at all: its HAProxy forwarded late, so every client fell silent again and again, and they made
+up to 6,000 dials a second for a minute. So a silence that ends during its race now delays the races of the next 10 s.
 
-**Tests.** `TestDialsOfASilenceOutlastItsConnection`, `TestShortSilenceOnASlowPathCostsNoDial`; silence.test.ts, "the dials of a silence outlast its connection".
+A `move` behind one URL started an urgent race too, and a slow server then got 14 dials for each client. That race is no longer urgent: the server still works, and recovers as the others leave.
+
+**Left.** The ten dials of a silence stay. With one for each step, 1 in 4,000 clients of four servers would reach the paused one six times, and miss 2 s by a second.
+
+**Tests.** `TestDialsOfASilenceOutlastItsConnection`, `TestShortSilenceOnASlowPathCostsNoDial`, `TestRepeatedSilencesOfABusyProxyCostOneRaceInTenSeconds`; silence.test.ts, "the dials of a silence outlast its connection".

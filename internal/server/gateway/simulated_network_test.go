@@ -121,9 +121,10 @@ func (*simulatedListener) Addr() net.Addr { return &net.UnixAddr{} }
 type storageLink struct {
 	*kvtest.Store
 
+	// cutStamp is nil unless the link is cut. The scheduler reads it under locks that observer takes, so mutex must not guard it.
+	cutStamp atomic.Pointer[kv.Stamp]
+
 	mutex       sync.Mutex
-	isCut       bool
-	newestStamp kv.Stamp // when it was cut
 	observer    func(*kv.FeedUpdate)
 	heldUpdates []*kv.FeedUpdate
 }
@@ -135,18 +136,18 @@ func (l *storageLink) setCut(isCut bool) {
 	for _, update := range l.heldUpdates {
 		l.observer(update)
 	}
-	l.isCut, l.newestStamp, l.heldUpdates = isCut, stamp, nil
+	if l.heldUpdates = nil; isCut {
+		l.cutStamp.Store(&stamp)
+	} else {
+		l.cutStamp.Store(nil)
+	}
 }
 
-func (l *storageLink) getState() (isCut bool, newestStamp kv.Stamp) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isCut, l.newestStamp
-}
+func (l *storageLink) isCut() bool { return l.cutStamp.Load() != nil }
 
 func callOverLink[Result any](l *storageLink, timeout time.Duration, call func() (Result, error)) (result Result, err error) {
 	for startTime := time.Now(); time.Since(startTime) <= timeout; time.Sleep(pollInterval) {
-		if isCut, _ := l.getState(); !isCut {
+		if !l.isCut() {
 			return call()
 		}
 	}
@@ -158,7 +159,7 @@ func (l *storageLink) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 	l.Store.Follow(from, func(update *kv.FeedUpdate) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if l.isCut {
+		if l.isCut() {
 			l.heldUpdates = append(l.heldUpdates, update)
 		} else {
 			observer(update)
@@ -167,8 +168,8 @@ func (l *storageLink) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 }
 
 func (l *storageLink) GetNewestStamp() kv.Stamp {
-	if isCut, stamp := l.getState(); isCut {
-		return stamp
+	if stamp := l.cutStamp.Load(); stamp != nil {
+		return *stamp
 	}
 	return l.Store.GetNewestStamp()
 }

@@ -65,8 +65,7 @@ func (s *simulation) startServer() {
 		started.timeouts, started.sockets.waitForEvents, config.GetView = defaultTimeouts, pollForEvents, member.GetView
 		config.MeasureDelays = func() Delays {
 			feedDelay := config.Scheduler.GetDelays().Feed
-			isCut, _ := server.link.getState()
-			return Delays{Feed: feedDelay, IsInMinority: isCut && feedDelay >= silenceTimeout && !server.reachesVoters.Load()}
+			return Delays{Feed: feedDelay, IsInMinority: server.link.isCut() && feedDelay >= silenceTimeout && !server.reachesVoters.Load()}
 		}
 	})
 	go member.Run(s.t.Context(), server.DescribeServer)

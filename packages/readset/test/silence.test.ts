@@ -54,6 +54,19 @@ test("the dials of a silence outlast its connection", async () => {
   assert.deepEqual([counts.request, simulation.dialedUrls.length], [2, dialCount]);
 });
 
+test("a silence that ends during its race delays the next race", async () => {
+  const { simulation } = await connectInSimulation(listUrls(1));
+  simulation.silentSocketCount = Infinity;
+  const endSilenceAfter = async (durationMs: number) => {
+    await simulation.advanceTime(durationMs);
+    simulation.deliverMessage("");
+    return simulation.dialedUrls.length;
+  };
+  const dialCount = await endSilenceAfter(2500);
+  assert.ok(dialCount > 1);
+  assert.deepEqual([await endSilenceAfter(2500), await endSilenceAfter(2500)], [dialCount, dialCount]);
+});
+
 test("known issue, expected to fail: after a silence, a client dials many servers that take 900 ms", async () => {
   const { simulation } = await connectInSimulation(listUrls(12));
   simulation.silentSocketCount = Infinity;

@@ -393,8 +393,7 @@ export class Connection {
       return; // without a token, the client would lose a working connection
     }
     const mayBeBalanced = this.#servers.hasSingleUrl;
-    const isUrgent = mayBeBalanced && attempt.maxTargetDelayMs !== undefined;
-    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, isUrgent, onLastStep };
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, onLastStep };
     const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
     if (!successor || this.#attempt !== attempt) return successor?.close();
     this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);

@@ -21,10 +21,7 @@ export interface DialRace {
   /** Returns at least one server, the best first. A hello may change it. */
   listCandidates(): readonly Server[];
   isAcceptable(dialed: DialedSocket): boolean;
-  /**
-   * The client's own server is silent, or is late and may get the client's dials. Otherwise all its clients may be
-   * dialing at once, so hedges come later.
-   */
+  /** The client's own server is silent. Otherwise it still works, and hedges come later. */
   isUrgent?: boolean;
   /** The first answer wins if no acceptable one follows within a step. */
   acceptsAny?: boolean;

@@ -1,4 +1,4 @@
-import { HEDGE_DELAY_MS, type Dialer } from "./dial.js";
+import { DIAL_TIMEOUT_MS, HEDGE_DELAY_MS, type Dialer } from "./dial.js";
 import type { Server } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
 
@@ -30,6 +30,9 @@ export class Watchdog {
   #connection: WatchedConnection | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #race: PendingRace | undefined;
+  #pingedAt = 0;
+  /** The server last ended a silence during a race at `endedAt`, and `backoffMs` delays the next. */
+  #falseAlarm: { endedAt: number; backoffMs: number } | undefined;
   /**
    * A browser shows nothing of a message until all of it has arrived, so on a very slow link even one part of a result
    * looks like silence. The factor doubles with each connection that times out, until `recordTimelyRenewal`.
@@ -43,7 +46,7 @@ export class Watchdog {
   }
 
   stop(): void {
-    this.#connection = undefined;
+    this.#connection = this.#falseAlarm = undefined;
     this.#endSilence();
   }
 
@@ -55,6 +58,11 @@ export class Watchdog {
   /** Follows each part of a message. */
   recordMessage(): void {
     const connection = this.#connection;
+    if (this.#race) {
+      // The cause may be a busy proxy or network, which the dials of its clients would keep busy.
+      const endedAt = performance.now();
+      this.#falseAlarm = { endedAt, backoffMs: Math.min(2 * (endedAt - this.#pingedAt), this.dialer.maxStalenessMs) };
+    }
     this.#endSilence();
     if (!connection) return;
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
@@ -68,11 +76,15 @@ export class Watchdog {
     // path, most silences end before then.
     const pingTimeoutMs = HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs;
     const raceMs = Math.min(pingTimeoutMs, 3 * HEDGE_DELAY_MS);
-    if (pingTimeoutMs > raceMs) this.#setTimer(pingTimeoutMs - raceMs, () => this.#startRace(connection, raceMs));
-    else this.#startRace(connection, raceMs);
+    this.#pingedAt = performance.now();
+    const alarm = this.#falseAlarm;
+    const backoffMs = alarm && this.#pingedAt - alarm.endedAt < DIAL_TIMEOUT_MS ? alarm.backoffMs : 0;
+    const delayMs = pingTimeoutMs - raceMs + backoffMs;
+    if (delayMs > 0) this.#setTimer(delayMs, () => this.#startRace(connection, raceMs, backoffMs));
+    else this.#startRace(connection, raceMs, 0);
   }
 
-  #startRace(connection: WatchedConnection, pingTimeLeftMs: number): void {
+  #startRace(connection: WatchedConnection, pingTimeLeftMs: number, backoffMs: number): void {
     const silence = new AbortController();
     const winner = this.dialer
       .runRace(
@@ -96,7 +108,7 @@ export class Watchdog {
       this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
     };
     this.#setTimer(pingTimeLeftMs, () => {
-      this.#setTimer(this.#timeoutFactor * this.dialer.maxStalenessMs, () => {
+      this.#setTimer(this.#timeoutFactor * this.dialer.maxStalenessMs - backoffMs, () => {
         handOver();
         connection.giveUp(race);
       });
