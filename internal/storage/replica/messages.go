@@ -42,9 +42,6 @@ func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 			m.hasResponded, m.reportedCommit = true, max(m.reportedCommit, message.Commit)
 		}
 	}
-	if messageType == raftpb.MsgAppResp && r.ownSync.recordAcknowledgement(message.Index) {
-		r.Machine.Post(nil, true)
-	}
 	converted := toRaftMessage(message)
 	indexes := make([]uint64, len(message.Entries))
 	for offset, entry := range message.Entries {
@@ -219,9 +216,6 @@ type durableResponses struct {
 	remote    []addressedMessage
 	stepLocal func()
 	isUrgent  bool
-	// ownSync is set for the entries of a leader from firstIndex on, if it needs a follower to commit them.
-	ownSync    *ownSync
-	firstIndex uint64
 }
 
 type addressedMessage struct {
@@ -235,9 +229,6 @@ func (d *durableResponses) ObserveDurable() {
 		d.peers.QueueRaftMessage(response.to, response.message)
 	}
 	d.machine.Post(d.stepLocal, d.isUrgent)
-	if d.ownSync != nil && d.ownSync.recordSync(d.firstIndex) {
-		d.machine.Post(nil, true)
-	}
 }
 
 func (r *Replica) appendToLog(message *raftpb.Message) {
@@ -261,13 +252,7 @@ func (r *Replica) appendToLog(message *raftpb.Message) {
 			responses.remote = append(responses.remote, addressedMessage{to, r.toWireMessage(response)})
 		}
 	}
-	if r.isLeading && len(message.Entries) > 0 && !r.hasQuorum(func(m *member) bool { return m.peer == nil }) {
-		responses.isUrgent, responses.ownSync, responses.firstIndex = false, &r.ownSync, message.Entries[0].GetIndex()
-	}
 	responses.stepLocal = func() {
-		if responses.ownSync != nil {
-			r.ownSync.steppedCount++
-		}
 		for _, response := range message.Responses {
 			if response.GetTo() == r.ID && r.raft == owner {
 				r.step(response)

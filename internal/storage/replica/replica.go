@@ -97,7 +97,6 @@ type Replica struct {
 
 	election  election
 	following following
-	ownSync   ownSync
 	operation *operation
 }
 
