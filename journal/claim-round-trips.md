@@ -54,4 +54,24 @@ A loser gets its answer a median of 23 ms after the winner. It waits for the val
 a transaction without writes (3), whose shared locks and reservations conflict with the other losers': one traced loser needed two such attempts.
 
 Not built: an attempt that writes nothing needs no validation if its snapshot was issued after its request arrived, as a refusal already shows. It would commit only its record,
-with one participant and no lock on the load. That removes the conflicts among losers, and needs the freshness of a snapshot to be known for each member of a group.
+with one participant and no lock on the load. But a reply, unlike a refusal, carries its commit timestamp, and must be explained by the state at that timestamp. The load could be
+posted again between the snapshot and the record. The fresh snapshot also costs the round trip that it would save.
+
+## On quiet cores
+
+At scale 0.1 on 32 cores the claim took 8.3 to 8.8 ms at p50, and 33 to 43 ms at p99. Throw-away traces in all processes recorded collections, syncs, checkpoints and late timers, beside each delivery.
+These are three runs with 300 to 430 claims each. A claim counts in the first row that it overlaps.
+
+| The claim overlapped | Deliveries | p50, ms | p99, ms |
+|---|---|---|---|
+| A write to the hub, whose fan-out takes 60 to 105 ms | 2 to 7% | 19 to 35 | 52 to 78 |
+| A collection on a server, of about 150 ms | 3 to 6% | 10 to 11 | 22 to 43 |
+| A collection on a storage node | 1 to 5% | 7 to 10 | 14 to 22 |
+| A checkpoint, or a sync of over 4 ms | 15 to 20% | 8 to 10 | 10 to 20 |
+| Nothing | 65 to 74% | 7.7 to 8.4 | 15 to 18 |
+
+I had suspected syncs and the losers' locks. But the p99 is the hub: three servers wrote its 20,000 pushes, each with all processors, and timers then ran late by 20 to 30 ms in the generator, and by 5 to 17 ms in the nodes.
+The writes of a large fan-out now start on one worker (936e367a).
+
+The median is 5.5 ms until the winner's answer, 0.4 until the first board, and 2.4 for the fan-out. Six nodes share one disk there, on which a sync takes 0.57 ms, and replication 1.6.
+With the data in memory, one run had an answer of 3.6 ms and a claim of 6.4. On a busy machine, the generator took three times as long to receive a fan-out of 830 as the servers took to write it.

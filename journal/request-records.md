@@ -33,6 +33,9 @@ One region carried 18,700 records a second, on one core. After a step to 26,000 
 meanwhile. I first blamed the network, until a histogram of round trips showed 3.5 ms beside a `timestamp` stage of 62 ms. The keys are hashes, so a region above 6,000 a
 second now splits within a second, into as many parts as it needs.
 
+With six or more stores, a region of records that loses its majority stalls its share of the requests without a home. No rule removes that. The location must follow from the id alone, and
+an attempt that skipped it could commit a second time. Keeping all records with the oracle's voters would tie the two failures together, but bounds the cluster by those three stores.
+
 ## Expiry and wrong clocks
 
 The floor first followed the oracle alone. If a majority of the nodes' clocks ran a day ahead for a few minutes, the floor

@@ -44,3 +44,11 @@ it, the slowest mutation of 200 seeds took 237 ms.
 Seed 5273 of `held-lock` never finished, one of 10,000 at `b6ec3a1`. The scenario drops every resolve and recovery query, and then commits one
 mutation. The client raced two attempts of it, as it does one time in twenty, and each locked one region. Their aborts were dropped too, so no
 system could have gone on. The scenario now sends one attempt, which must succeed. Its checks are unchanged.
+
+## Scenarios that failed without a bug
+
+| Seed | Failure | Cause | Change |
+|---|---|---|---|
+| `hot-row` 6384 at `4b2c371` | No mutations committed as a group | A group needs three requests for one counter on one server at once. Its 16 mutators pause for 100 ms on average, so that was left to chance | The scenario also sends bursts of four |
+| `storage-overload` 357 and 841 at `b6ca7ef` | No mutation was refused | It measures the bytes of a commit without batches, so the real capacity is 1,150 a second and not 800. At 1,600 the backlog reaches 2 s in the eighth second | The load lasts up to 2 s longer, until a refusal |
+| `interrupted-snapshots` 10124 at `4b2c371` | Not fully replicated within 30 s | One leader sent a region of over 100 KB to two stores, without a pause, at the scenario's limit of 8 KiB/s. With a longer timeout it ended after 35 s | None, so such a seed can still fail |
