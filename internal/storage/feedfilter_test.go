@@ -38,7 +38,9 @@ func TestBulkWritesReachOnlyTheServersThatReadThem(t *testing.T) {
 			c.sleep(time.Second)
 		}
 		requireValue := func(expected, key string) {
-			require.NoError(c.t, server.View(c.getStamp(), time.Second, func(snapshot function.Snapshot) error {
+			stamp := c.getStamp()
+			c.sleep(200 * time.Millisecond) // a read ahead of the feed is not cached
+			require.NoError(c.t, server.View(stamp, time.Second, func(snapshot function.Snapshot) error {
 				value, err := snapshot.Get([]byte(key))
 				require.Equal(c.t, expected, string(value))
 				return err
