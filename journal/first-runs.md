@@ -59,7 +59,15 @@ The tree of ranges had a read-write lock, which every miss of a point also took.
 | The same with `--round-trip 2ms` | 6.0, 5.9 | 4.2, 3.7 |
 | `hot --variants cold`, 200,000 TypeScript results on three servers: resume p99, s; CPU of all nodes, s | 9.6; 188 | 7.1; 126 |
 
-With the further changes, but for the last, that herd was run three times on a host whose other tenants made the cores wait 160 to 331 s a run, instead of 2 to 16. Its resume p99 was 9.8, 9.4 and 9.2 s, with 131 to 135 s of CPU, and 6.8, 6.9 and
+`resume --scale 0.01 --functions typescript` ran three builds at the same time on eight busy cores. Each cell has three kills, which move 20,000 subscriptions. CPU is that of queries and loads in the next 6 s:
+
+| | Blocking | Loads | With templates, and the other further changes but the last |
+|---|---|---|---|
+| CPU, s | 7.1, 6.7, 5.7 | 4.3, 4.2, 3.6 | 3.8, 3.6, 3.6 |
+| Of that, creating VMs | 1.4, 1.5, 1.4 | 0.1, 0.2, 0.1 | 0.1, 0.1, 0.1 |
+| Resume p99, s | 6.6, 5.6, 7.2 | 4.2, 3.8, 3.4 | 3.3, 3.9, 3.7 |
+
+With the further changes, but for the last, the herd of 200,000 was run three times on a host whose other tenants made the cores wait 160 to 331 s a run, instead of 2 to 16. Its resume p99 was 9.8, 9.4 and 9.2 s, with 131 to 135 s of CPU, and 6.8, 6.9 and
 5.9 s with a subquery. Those runs say nothing of the changes. Its functions alone need 55 to 65 s of CPU, and the load generator shares the cores, so 5 s on 32 cores needs a faster engine.
 
 ## What failed
