@@ -7,6 +7,8 @@ type Class uint8
 const (
 	// prompt is the jobs of Pool.Add, such as the reads and writes of sockets.
 	prompt Class = iota
+	// Heartbeat is the writes that keep clients from leaving. One that is late costs a reconnect, so they have the longest turn.
+	Heartbeat
 	// Opening is the reads of a connection up to its first call. When thousands reconnect at once, no push waits behind those.
 	Opening
 	// Continuation is work that continues admitted work, such as a job that has blocked or the retry of a mutation.

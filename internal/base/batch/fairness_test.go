@@ -364,3 +364,19 @@ func TestPreemptedJobCostsItsCallerNoRound(t *testing.T) {
 		require.Equal(t, 1, next.getStatistics().endedCount)
 	})
 }
+
+// When all clients connect at once, each of these classes has a backlog, and heartbeats need up to a quarter of the server.
+func TestHeartbeatsKeepUpDuringAMassConnect(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		const jobTime = 250 * time.Microsecond
+		for _, class := range []Class{prompt, Opening, Continuation, Continuation, Continuation, Continuation, FirstRun, Resume} {
+			(&workload{pool: pool, route: Route{Class: class, Cause: &Flow{}}, computeTime: jobTime}).addJobs(4000)
+		}
+		heartbeats := &workload{pool: pool, route: Route{Class: Heartbeat}, computeTime: jobTime}
+		for range 10 {
+			heartbeats.addJobs(100)
+			sleepFor(100 * time.Millisecond)
+		}
+		require.Equal(t, 1000, heartbeats.getStatistics().endedCount)
+	})
+}

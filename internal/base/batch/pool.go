@@ -84,7 +84,9 @@ func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 	for class := range classCount {
 		q := &p.classes[class]
 		*q = queue{parent: &p.root, class: class, turnTime: turnTime}
-		if class <= Update || class == Mutation {
+		if class == Heartbeat {
+			q.turnTime = 4 * turnTime
+		} else if class <= Update || class == Mutation {
 			q.turnTime = 2 * turnTime
 		}
 	}

@@ -130,7 +130,7 @@ func New(config Config) *Gateway {
 		descriptors:        newDescriptorQuota(getOpenFileLimit()),
 		promptFlushes:      flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
 		lowPriorityFlushes: flushQueue{pool: config.Pool, route: batch.Route{Class: batch.Background, Cause: &batch.Flow{}}, waitSeconds: stage.NewObserver(config.Registerer, "low_priority_write")},
-		heartbeatFlushes:   flushQueue{pool: config.Pool, route: batch.Route{Class: batch.Continuation, Cause: &batch.Flow{}}, waitSeconds: stage.NewObserver(config.Registerer, "heartbeat")},
+		heartbeatFlushes:   flushQueue{pool: config.Pool, route: batch.Route{Class: batch.Heartbeat}, waitSeconds: stage.NewObserver(config.Registerer, "heartbeat")},
 		routes:             http.NewServeMux(),
 		draining:           make(chan struct{}),
 		closed:             make(chan struct{}),
