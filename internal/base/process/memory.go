@@ -15,9 +15,9 @@ import (
 const (
 	// The headroom is the garbage that accumulates between two collections. It is headroomPercent of the live heap, and at
 	// least minHeadroomBytes unless that exceeds maxHeadroomPercent.
-	headroomPercent    = 75
+	headroomPercent    = 60
 	maxHeadroomPercent = 200
-	minHeadroomBytes   = 384 << 20
+	minHeadroomBytes   = 320 << 20
 	minLiveBytes       = 4 << 20 // as the runtime assumes
 	// backstopPercent relates the runtime's own heap goal to the headroom. The runtime starts at 70% of its goal or later, so
 	// it collects only if the headroom is overrun between two measurements.

@@ -10,10 +10,10 @@ const gibibyte = int64(1 << 30)
 
 func TestCacheGetsNoCollectorHeadroom(t *testing.T) {
 	for _, test := range []struct{ cacheBytes, liveBytes, expectedHeadroomBytes int64 }{
-		{0, 4 * gibibyte, 3 * gibibyte},
+		{0, 5 * gibibyte, 3 * gibibyte},
 		{16 * gibibyte, gibibyte / 8, gibibyte / 4},
 		{16 * gibibyte, 4 * gibibyte, minHeadroomBytes},
-		{16 * gibibyte, 20 * gibibyte, 3 * gibibyte},
+		{16 * gibibyte, 21 * gibibyte, 3 * gibibyte},
 	} {
 		settings := Memory{CacheBytes: test.cacheBytes}.computeSettings(memoryUsage{liveHeapBytes: test.liveBytes})
 		require.Equal(t, test.expectedHeadroomBytes, settings.headroomBytes, "%+v", test)
