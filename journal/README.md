@@ -97,6 +97,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Failover by server leases](server-leases.md)
 - [Moves that cannot feed themselves](stable-moves.md)
 - [The server's profile after patching](server-profile.md)
+- [The collector and the tail latency of a server](collector-cost.md)
 - [Shapes beyond the benchmark](shapes.md)
 - [Leaving a silent server](silent-servers.md)
 - [Bugs found by the simulation](simulation-findings.md)

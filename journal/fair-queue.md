@@ -30,7 +30,7 @@ Tests on the virtual clock found the first three rows, and benchmarks the rest.
 | A caller could take all processors once one of its jobs had been short | Four loops took four processors, and another caller's query waited 9.5 s | Half, except in a herd |
 | A caller that overdrew its turn skipped rounds | A preempted worker looks like a costly job. The last delivery of repeated hot writes took 2.4 to 4.1 s instead of 0.9 to 1.0 | Callers have no debt |
 | Slow mutations started while earlier ones waited to resume | They held all 128 permits: bystander p99 1.7 to 1.8 s instead of 24 to 62 ms | Started work of a slow function ends first |
-| The functions of mutations took turns | At five times the capacity, goodput was 566 to 2,350 commits/s instead of 3,422 to 3,711. Rare functions got every call admitted, and those cause the most pushes | Callers start in order of arrival |
+| The functions of mutations took turns | At five times the capacity, goodput was 566 to 2,350 commits/s instead of 3,422 to 3,711. Rare functions got every call admitted, and those cause the most pushes | Callers start in order of arrival, [from a wait of 500 ms on](collector-cost.md) |
 
 ## Result
 

@@ -1,5 +1,7 @@
 # Processors that follow the idle cores
 
+This policy and its flag were removed; `736d1cde` has them. [collector-cost.md](collector-cost.md) has the cause of its tail latency, what replaced it, and the current headroom.
+
 ## Problem
 
 A server's profile was flat: a quarter was writes to clients, and nothing else reached a tenth. But every process assumed that all cores were its own. Eight processes on 8 cores
