@@ -25,6 +25,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [First runs without blocking](first-runs.md)
 - [The commit path, change by change](commit-path.md)
 - [Commit protocol: what a participant is, and who may abort](commit-protocol.md)
+- [The first limits of a large cluster's commit rate](commit-rate.md)
 - [Contended mutations](contended-mutations.md)
 - [Any sign of a copy makes a store wait](copied-stores.md)
 - [A dashboard that shows the cluster, and knows when it is outdated](dashboard.md)

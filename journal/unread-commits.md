@@ -58,7 +58,7 @@ precedes every fill and registration. It skips a span outside those bounds, and 
 | A reset for each skipped span | It raises the floor of the whole log, so nothing would be cached during an import |
 | Bounds that shrink | Removing a point would need an ordered index of points |
 
-An import with random keys into a table that a server reads still reaches that server whole.
+The first run on a large cluster showed two faults of the omission, which [commit-rate.md](commit-rate.md) describes. An import with random keys into a table that a server reads still reaches that server whole.
 
 **Lease renewals.** A renewal visited every subscription of its connection if any had work in progress, which with 1,700 on a socket is always: 4.5% of a server. The connection now knows its earliest hold, and
 uses that while it is less than 500 ms old. Renewals were 0.15% in the next run of the fleet.
