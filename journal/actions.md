@@ -12,7 +12,8 @@ lease mutations, and the service needed either public functions or the admin tok
 | Guarantee of a scheduled action | At least once, with a stable id | At most once, as in Convex: a server that dies between the dequeue and the request loses the message, and no app can repair that. Repeats are removable with an idempotency key |
 | Stored form of a lease | The job moves to the end of its lease in the same queue. Expiry, takeover and `job list` needed no new code | A lease for each server, which would save the renewals, but needs a second queue and a scan of the owners |
 | Renewals | The lease doubles from 10 s to 60 s | A fixed 10 s, which is 1,000 commits a second for 5,000 waiting actions, against about 200 |
-| An expired lease | No failed attempt | Counting it: with `maxAttempts: 1` the action might never start. The cost is that a Go action that ends its process is repeated without limit |
+| An expired lease | No failed attempt, but a count of its own. From the second in a row the job waits for a random time, which separates it from the other jobs of its server; the fifth fails it | Counting it as an attempt: with `maxAttempts: 1` the action might never start. No limit, as at first: a Go action that ends its process was repeated forever |
+| Routes under `--require-identity` | Refused without a token, unless the route declares `allowAnonymous` | All routes public, as at first: an operator who set the flag still exposed every route. A flag with paths: only the app knows which handlers check a signature |
 | Idempotency keys | A key of its own, in the mutation's transaction, under a period of 7 days | A request id derived from the key. Request records expire by the time in the id, and the id of a webhook's event has none |
 | Transport of a client's call | HTTP, with a request record before the start | The WebSocket: a move or a drain would lose the answer of every long action. Plain HTTP: browsers and proxies repeat a POST on a broken connection. The record costs one commit |
 | Routes | Functions named `http:POST /path` | A table in the catalog. As functions they get the deploy's comparison and the check against both languages for nothing |
@@ -56,6 +57,19 @@ The p99 is within twice its steady value while the actions wait, but 2.3 to 3.2 
 that, but the heap holds absolute addresses.
 
 The change that added actions made the snapshot of a query's VM 3.4 KiB larger, from 299.4 KiB. `BenchmarkDispatch` and `BenchmarkRuntime/empty` did not change beyond their noise of about 10%.
+
+### On an idle machine
+
+The misses above came from the busy cores. With 8 cores of a machine that ran only benchmarks, and no change to the code, three runs each:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| TypeScript, called and scheduled a second | 3,740; 2,558 | 4,034; 2,601 | 3,931; 2,440 |
+| Go | No report | 7,178; 3,516 | 6,292; 3,668 |
+| Delivery p99 in ms: steady, starting, waiting | 21, 34, 19 | 23, 28, 43 | 21, 21, 17 |
+
+The error of the Go run was not kept, and four more runs did not repeat it. A later run on a noisier host, after other changes, gave 2,889 and 2,183 in TypeScript, and 4,244 and 2,884 in Go.
+With the limit on expired leases, `faults` again had no violation in either language.
 
 ## Tests of an app
 

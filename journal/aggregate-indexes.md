@@ -31,7 +31,31 @@ queries and every result of a subscription had equaled a full scan.
 ## Cost
 
 - One key for each changed group in a commit, which may add a region to the commit, and later its deletion.
-- Storage keeps deleted deltas until garbage collection, and a scan must skip them. Every server's folder keeps the deltas in its cache, so only a server that starts, or whose cache is reset, pays for that.
-  That took 0.42 s after 500,000 deltas and 0.89 s after a million; 5,000 commits a second leave 1.5 million. Deltas keyed by a period of time would let a scan start after the folded periods, if a commit could not outlast its period. That is not built.
+- A writer reads one more key, its slot; see below.
 - The cache keeps recent history too. Directly after a burst of 33,000 deltas a second, a read of the root took 22 to 40 ms; 12 s later it took 0.5 ms.
 - A fold runs the subscribers of its prefixes again.
+
+## Generations
+
+Storage keeps deleted deltas until garbage collection, and a scan must skip them. A server that started, or whose cache was reset, took 0.42 s after 500,000 deltas and 0.89 s after a million.
+5,000 commits a second leave 1.5 million, and twelve times that behind a backup that holds the collection for an hour. The options were compared by argument.
+
+| Option | Outcome |
+|---|---|
+| Load the deltas before the server is ready | Moves the delay, and does not cover a reset |
+| A period of time at the start of the key | A read set must cover the future periods, so every subscriber of a quiet index would run again in each period |
+| The time after the group | A read of a prefix still passes the deleted deltas of every group |
+| Reuse the keys of folded deltas | Writers must avoid each other's keys, and many groups still leave many keys |
+| One stored generation that writers read | Each change of it conflicts with all writers in progress |
+| **Two stored generations, which writers use in turns of 25 s** | A slot changes only after 20 s without use, the longest life of a snapshot. Time prevents conflicts, and serializability alone keeps totals exact |
+
+A slot advances after 16,384 folded deltas, so a quiet index never does. That takes two transactions: one that also read the old generation would make the leader scan its tombstones to validate it.
+
+After 52 s at 5,000 commits a second, a restarted server answered 202 ms after the start of its process, and 111 to 161 ms after 8 s. The old format was not measured in the same way.
+
+## Retries and first results
+
+The benchmark had counted 1 to 5 retries in a run. They were folds of two servers that met, and are gone since the metric counts only called mutations.
+
+On an idle machine the first-result p99 of the total was 15, 11 and 25 ms, but that was the second slowest of 200 subscriptions that start within 0.4 s. With 800 more, spread over the run, it is 13, 13 and 18 ms.
+The same idle runs gave 10 ms for the nearest rows and 8 to 9 ms for searches, three times each, so their earlier misses came from the host.

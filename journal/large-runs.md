@@ -18,7 +18,8 @@ One run each: three storage nodes and one server on 4 shared cores, a cold cache
 | Return all rows, before; after | 1.2 s; 1.2 s | 1,085 MiB; 948 MiB | 8.8 s; 3.8 s |
 | The same through a secondary index | 6.6 s; 6.4 s | 1,585 MiB; 1,292 MiB | 8.6 s; 7.4 s |
 
-The reported 24 s until the error did not occur on this setup.
+The reported 24 s until the error did not occur on this setup. `TestOversizedResultCostsOnlyItsCaller` repeats the last two rows: on 8 idle cores, 1.2 and 6.7 s, while no other query took over 29 ms.
+The secondary index costs 11 µs more for each row, which it reads by its key.
 
 Rejected:
 

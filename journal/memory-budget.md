@@ -56,3 +56,15 @@ A heap could grow by 4 MiB for free, so 4,096 runs that waited for storage could
 | Charge every run the whole 4 MiB | Not built: a server with 8 GB would refuse runs from about 170 in progress, near the smallest admission window |
 | Charge growth in small steps | Not built: it changes the allocator's hot path, for runs that are few while they compute |
 | **Charge the resident bytes at the start of a run, and again before a read** | Chosen. Only waiting runs can be many. The charge has a limit of its own, so large runs still cannot harm small ones |
+
+## A repeatable test
+
+`TestMemoryBudget` gives each process the least budget, 1 GiB, and the largest recommended cache. One run on 8 idle cores; peak resident MiB:
+
+| After | Three stores | Server |
+|---|---|---|
+| Writing 1.25 GiB of incompressible rows | 903, 971, 966 | 886 |
+| 1,024 subscriptions with subqueries, 8 writers and 8 scanners | 908, 971, 966 | 933 |
+| A backup beside that load | 908, 971, 966 | 933 |
+
+With twice the writers and scanners, on six cores of a machine at a load of 90, scans of 10 MB took 15 s, and the run was stopped during its backup after 400 s.

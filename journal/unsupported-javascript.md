@@ -41,3 +41,8 @@ The `quickjs` package lost 912 lines and gained 306. With the new globals and ch
 ## Costs
 
 Libraries that need generated code must precompile. A library that has a fallback for a missing part of `Intl` now fails instead of using it, since that fallback may differ from Node.js.
+
+## A caught stack overflow
+
+The engine throws an ordinary exception at about 4,000 frames, where Node.js allows over twice as many, so a library that caught it could give another result. The engine has no hook there.
+But its stack slots are a slice that never shrinks, so the length after a run shows whether the limit was reached. Such a run now fails, and its VM is closed. An action continues until it returns.

@@ -39,7 +39,8 @@ export const post = action({
   retry: { maxAttempts: 3, initialBackoffMs: 10 },
   handler: async (ctx, { url }) => {
     const body = (await ctx.auth.getUserIdentity())?.subject ?? "anonymous";
-    const response = await fetch(url, { method: "POST", headers: { "Idempotency-Key": ctx.jobId ?? "" }, body });
+    const { signal } = new AbortController(); // lifts the timeout of the request, which a test may hold for longer
+    const response = await fetch(url, { method: "POST", headers: { "Idempotency-Key": ctx.jobId ?? "" }, body, signal });
     if (!response.ok) throw new ApplicationError(`status ${response.status}`);
     return response.text();
   },
