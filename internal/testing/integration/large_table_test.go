@@ -23,6 +23,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/index/aggregate"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -44,6 +47,14 @@ const (
 		export const listShared = query({ args: { id: v.number() }, handler: (ctx, { id }) => ctx.runQuery("notes:list", { id }) });
 		export const scan = query({ args: { id: v.number() }, handler: async ({ db }, { id }) => (await readPage(db, id, 5000)).length });
 		export const listAll = query({ args: { index: v.string() }, handler: ({ db }, { index }) => db.query("notes").withIndex(index).collect() });
+		export const move = mutation({ args: { id: v.number() }, handler: async ({ db }, { id }) => {
+			for (const note of await readPage(db, id, 50)) await db.patch("notes", note.id, { shard: Math.floor(1000 * Math.random()) });
+		}});
+		export const audit = query({ args: { shard: v.number() }, handler: async ({ db }, { shard }) => {
+			const notes = db.query("notes"), select = (q) => q.eq("shard", shard), rows = await notes.withIndex("by_shard", select).collect();
+			return [await notes.withAggregateIndex("per_shard").count(), (await notes.withIndex("by_shard_text", select).collect()).length - rows.length,
+				await notes.withAggregateIndex("per_shard", select).sum("id") - rows.reduce((sum, row) => sum + row.id, 0)];
+		}});
 		export const getVersion = query(() => %d);`
 	notesBatchSize = 500
 )
@@ -204,4 +215,53 @@ func TestHotfixDuringALargeIndexBuild(t *testing.T) {
 		t.Logf("live after %v", time.Since(startTime))
 	}
 	require.ErrorContains(t, first.Wait(), "a later deploy replaced the code")
+}
+
+// The writes last long enough for both slots of the aggregate index to advance.
+func TestParallelBuildAndTotalsStayExactThroughCrashes(t *testing.T) {
+	const addedIndexes = `.index("by_shard_text", ["shard", "text"]).aggregateIndex("per_shard", ["shard"], { sum: ["id"] })`
+	c := startNotesCluster(t, localcluster.Options{}, 100_000, 180)
+	var (
+		tasks     errgroup.Group
+		isDone    atomic.Bool
+		moveCount atomic.Int64
+	)
+	defer func() { isDone.Store(true); assert.NoError(t, tasks.Wait()) }()
+	for range 2 {
+		tasks.Go(func() (err error) {
+			for ; err == nil && !isDone.Load(); moveCount.Add(1) {
+				_, err = c.connection.Mutate(t.Context(), "notes:move", c.drawID())
+			}
+			return err
+		})
+	}
+	crash := func(node *localcluster.Node) {
+		node.Kill()
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilReady(t.Context()))
+	}
+	tasks.Go(func() error { _, _ = c.deployNotes(addedIndexes, 2); return nil }) // its server dies
+	for _, node := range []*localcluster.Node{c.StorageNodes[0], c.Servers[0]} {
+		time.Sleep(1500 * time.Millisecond)
+		crash(node)
+	}
+	output, err := c.deployNotes(addedIndexes, 2)
+	require.NoError(t, err)
+	t.Log(output)
+	auditCount := 0
+	for _, node := range []*localcluster.Node{c.StorageNodes[1], c.StorageNodes[2], c.Servers[0], c.StorageNodes[0]} {
+		for endTime := time.Now().Add(aggregate.SlotPeriod); time.Now().Before(endTime); auditCount++ {
+			result, err := c.connection.Query(t.Context(), "notes:audit", map[string]int{"shard": auditCount % 1000})
+			require.NoError(t, err)
+			require.JSONEq(t, fmt.Sprintf("[%d,0,0]", c.rowCount), string(result.Value))
+		}
+		crash(node)
+	}
+	tables, err := catalog.ReadSchema(c.client)
+	require.NoError(t, err)
+	slots := kv.Span{Start: tables.ListAggregates()[0].GetSlotKey(0), End: tables.ListAggregates()[0].GetSlotKey(aggregate.SlotCount)}
+	stored, err := c.client.Read(c.client.GetNewestStamp(), []kv.ReadRange{{Span: slots}}, testTimeout)
+	require.NoError(t, err)
+	require.Len(t, stored[0].Pairs, aggregate.SlotCount)
+	t.Logf("%d audits beside %d mutations of 50 rows", auditCount, moveCount.Load())
 }
