@@ -49,15 +49,15 @@ This also explains the tail of [adaptive processors](processor-count.md), which 
 | Option | Result |
 |---|---|
 | Profile-guided optimization, from a profile of Go and TypeScript | No gain. Servers took 0.83, 0.77 and 1.40 cores with it, and 0.81, 0.76 and 1.34 without, in simultaneous pairs. A build takes 5 more minutes of CPU. The servers wait for memory and the kernel, which inlining does not change |
-| Kernel time slices of 300 to 700 µs, `SCHED_BATCH`, or a lower priority for servers | No gain beyond the noise; the last two raised storage's CPU |
+| Kernel time slices of 300 to 700 µs, `SCHED_BATCH`, or a lower priority for servers | No gain beyond the noise; the last two together raised storage's CPU |
 | Stop admitting mutations at an update delay of 5 ms instead of 25; start a second worker after 2 ms instead of 200 µs | No gain beyond the noise |
 | Mark only on idle cores | The runtime offers that only to the collection that it starts every two minutes |
 
 ## Wrong guesses, and what is left
 
-I expected half the objects to halve the marking. It fell by a fifth to a third, since the time follows the pointers, about 70 for each subscription, and most of those remain.
+I expected half the objects to halve the marking. It fell by a fifth to a third, since the time follows the pointers, an estimated 70 for each subscription, and most of those remain.
 
-Four of seven experiments with alternating settings gave nothing. Other programs stalled the machine for a second, all clients dialed again, and the cluster did not recover within the run.
+Five of eight experiments with alternating settings gave little or nothing. Other programs or the host stalled the machine, and in four of them the cluster did not recover within the run, probably because all clients dialed again.
 
 A server's 700 µs for each commit, from `perf` at scale 0.06 on 4 cores:
 
