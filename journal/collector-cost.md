@@ -58,6 +58,7 @@ This also explains the tail of [adaptive processors](processor-count.md), which 
 I expected half the objects to halve the marking. It fell by a fifth to a third, since the time follows the pointers, an estimated 70 for each subscription, and most of those remain.
 
 Five of eight experiments with alternating settings gave little or nothing. Other programs or the host stalled the machine, and in four of them the cluster did not recover within the run, probably because all clients dialed again.
+With the heartbeat class and later changes to the clients, one run at scale 0.05 was back to normal 5 s after a pause of 1.5 s of both servers.
 
 A server's 700 µs for each commit, from `perf` at scale 0.06 on 4 cores:
 

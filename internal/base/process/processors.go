@@ -55,11 +55,18 @@ func collectGarbage(usedCores float64, meter *idleMeter) {
 	count := runtime.GOMAXPROCS(0)
 	idleCores, isKnown := meter.measureIdleCores()
 	if limit := chooseCollectionProcessorCount(usedCores, idleCores); isKnown && limit < count && os.Getenv("GOMAXPROCS") == "" {
+		defer restoreProcessorCount(count)
 		count = limit
 		runtime.GOMAXPROCS(count)
-		defer runtime.SetDefaultGOMAXPROCS() // which follows changes of the control group
 	}
 	collectionProcessorCount.Store(int32(count))
 	defer collectionProcessorCount.Store(0)
 	runtime.GC()
+}
+
+// restoreProcessorCount prefers the default, which follows changes of the control group. An app may have set another count.
+func restoreProcessorCount(count int) {
+	if runtime.SetDefaultGOMAXPROCS(); runtime.GOMAXPROCS(0) != count {
+		runtime.GOMAXPROCS(count)
+	}
 }

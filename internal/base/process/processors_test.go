@@ -22,11 +22,11 @@ func TestCollectionLeavesBusyCoresToOtherProcesses(t *testing.T) {
 	}
 }
 
-func TestCollectionRestoresAllProcessors(t *testing.T) {
+func TestCollectionRestoresTheProcessorCountOfTheApp(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	t.Setenv("GOMAXPROCS", "")
-	runtime.SetDefaultGOMAXPROCS()
-	expectedCount := runtime.GOMAXPROCS(0)
+	expectedCount := runtime.NumCPU() + minCollectionProcessorCount // which is not the default
+	runtime.GOMAXPROCS(expectedCount)
 	busyMeter := idleMeter{time: time.Now().Add(-time.Second), idleTime: 1 << 62}
 	collectGarbage(0, &busyMeter)
 	require.Equal(t, expectedCount, runtime.GOMAXPROCS(0))
