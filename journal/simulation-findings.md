@@ -52,3 +52,9 @@ system could have gone on. The scenario now sends one attempt, which must succee
 | `hot-row` 6384 at `4b2c371` | No mutations committed as a group | A group needs three requests for one counter on one server at once. Its 16 mutators pause for 100 ms on average, so that was left to chance | The scenario also sends bursts of four |
 | `storage-overload` 357 and 841 at `b6ca7ef` | No mutation was refused | It measures the bytes of a commit without batches, so the real capacity is 1,150 a second and not 800. At 1,600 the backlog reaches 2 s in the eighth second | The load lasts up to 2 s longer, until a refusal |
 | `interrupted-snapshots` 10124 at `4b2c371` | Not fully replicated within 30 s | One leader sent a region of over 100 KB to two stores, without a pause, at the scenario's limit of 8 KiB/s. With a longer timeout it ended after 35 s | None, so such a seed can still fail |
+
+## Three slow disks in turn
+
+In seed 7986 of `minority-faults` at `b6ca7ef`, the reads of each of three nodes stalled in turn, within 5 s, and a first result took 3.4 s. A store sheds its leaderships for 10 s after its disk was slow,
+and no leader hands over to such a store, so the third had no successor. That is now a known issue. Accepting any successor would make leaderships circle while all disks are slow. A fix needs heartbeats
+that tell a disk that is slow now from one that was.
