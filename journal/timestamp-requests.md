@@ -26,3 +26,8 @@ Rejected by argument:
 I had expected relays to pay at 60 stores, because the oracle's machine had the most packets. They cost a round trip, and the oracle's were no longer than the others'. Their threshold stays at 100.
 
 The second row has 6.9 frames between nodes for each commit: 1.9 for prepares and their answers, 1.6 for values, 1.5 for Raft, 1.1 for timestamps, 0.3 for reads and 0.5 for the rest.
+
+## With relays
+
+`readset-bench oracle` has not been repeated on an idle machine since. On four cores, with 200 stores and 6 relays, it carried 413,000 and 308,000 commits a second, against 270,000 and 245,000 at 736d1cde. With 600 stores on eight cores of a
+machine with a load average above 100, it carried 5,000 to 47,000, against 34,000 to 131,000, and was lower in all six pairs. A build without the overlap was lower in all its three pairs too, so I have not found the cause.
