@@ -446,7 +446,7 @@ One run at e8eeca6c, 10 s a step, with no violation in 18.5M replies:
 | 400,000 | 382,416 | 69 / not answered | 210,217 | 104, 46 |
 | 500,000 | 488,867 | 80 / not answered | 185,650 | 109, 53 |
 
-The oracle's process took 2.7 cores, and its machine sent 91,000 segments a second. No process took more than 4.1 of its 8 cores, while storage machines lost up to 3.8 to their hosts and servers 2.2. The refusals are of servers whose commits took longer
+The oracle's process took 2.7 cores, and its machine sent 91,000 segments a second. No process took more than 4.1 of its 8 cores, while storage machines lost up to 3.8 to their hosts and servers 2.2. I take the refusals for those of servers whose commits took longer
 than the 100 ms at which the admission window shrinks: the p90 of a commit was 51 to 102 ms.
 
 **Sixth question.** What are the figures of the fleet on 12 servers with today's server, in three runs, with TypeScript, under faults and with a hot write?
