@@ -29,6 +29,9 @@ type dialRace struct {
 	acceptsAny bool
 	// mayBeBalanced means that the only candidate may be a load balancer, whose next server may answer better.
 	mayBeBalanced bool
+	// timeoutCount is the number of races in a row before this one that reached dialTimeout. The client's path may be congested by
+	// the dials themselves, so each makes the steps four times longer.
+	timeoutCount int
 	// onLastStep, unless it is nil, is called once no step will dial again.
 	onLastStep func()
 }
@@ -50,7 +53,7 @@ func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (
 	if candidateCount > 1 && index >= max(candidateCount, quickStepCount) { // more would only queue up at paused servers
 		dialCount = 0
 	}
-	return dialCount, (delay + 2*roundTrip) << max(0, index+1-quickStepCount)
+	return dialCount, (delay + 2*roundTrip) << (max(0, index+1-quickStepCount) + 2*min(r.timeoutCount, quickStepCount))
 }
 
 // measureOwnDelay returns how long a dial now waits for the processors of this process: at its start, after its connect, and after

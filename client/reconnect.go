@@ -29,6 +29,7 @@ func (c *Client) maintainConnection() {
 	var last server // of the last connection or attempt
 	var successor *dialedSocket
 	var targetURLs []string
+	var timeoutCount int
 	for failureCount := 0; c.lifetime.Err() == nil; failureCount++ {
 		ctx := c.waitForActivity()
 		race := dialRace{
@@ -37,9 +38,14 @@ func (c *Client) maintainConnection() {
 				return !c.servers.adoptURLs(dialed.server, dialed.hello.ServerURLs) && !dialed.hello.IsAvoided
 			},
 			acceptsAny:    true,
+			timeoutCount:  timeoutCount,
 			mayBeBalanced: c.servers.hasSingleURL() && failureCount <= 1, // later attempts would only add to an outage
 		}
+		dialTime := time.Now()
 		dialed, token, err := c.prepareConnection(ctx, successor, race)
+		if timeoutCount++; err == nil || time.Since(dialTime) < dialTimeout {
+			timeoutCount = 0
+		}
 		successor = nil
 		reported := race.listCandidates()[0]
 		var closed *connection
@@ -71,7 +77,7 @@ func (c *Client) maintainConnection() {
 		}
 		if ctx.Err() != nil { // the next attempt is like the first
 			successor.discard()
-			last, successor, targetURLs, failureCount = server{}, nil, nil, -1
+			last, successor, targetURLs, failureCount, timeoutCount = server{}, nil, nil, -1, 0
 		}
 	}
 	successor.discard()

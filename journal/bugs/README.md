@@ -86,6 +86,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A server at its limit of open files answered nobody](descriptors-run-out.md)
 - [`readset dev` answered before it had deployed its app](dev-ready-before-deploy.md)
 - [A dial error outlasted the next delivery](dial-error-outlasts-delivery.md)
+- [Dials keep their own link congested](dials-congest-their-link.md)
 - [A drain counted a voter whose disk had stalled](drain-counts-stalled-disk.md)
 - [Draining a leader removed the pins of its regions](drain-removes-pin.md)
 - [`node drain` succeeded while another node was dead](drain-with-dead-node.md)

@@ -67,6 +67,22 @@ test("a silence that ends during its race delays the next race", async () => {
   assert.deepEqual([await endSilenceAfter(2500), await endSilenceAfter(2500)], [dialCount, dialCount]);
 });
 
+test("a client whose races time out ends up with one dial in each, until it has connected", async () => {
+  const { simulation, counts } = await connectInSimulation(listUrls(36));
+  simulation.silentSocketCount = Infinity;
+  await simulation.advanceTime(60_000);
+  const dialCount = simulation.dialedUrls.length;
+  await simulation.advanceTime(100_000);
+  assert.ok(simulation.dialedUrls.length - dialCount <= 10, `${simulation.dialedUrls.length - dialCount} dials`);
+  simulation.silentSocketCount = 0;
+  await simulation.advanceTime(13_000);
+  assert.equal(counts.request, 2);
+  simulation.disconnectAll();
+  simulation.silentSocketCount = 3;
+  await simulation.advanceTime(5000);
+  assert.equal(counts.request, 3);
+});
+
 test("known issue, expected to fail: after a silence, a client dials many servers that take 900 ms", async () => {
   const { simulation } = await connectInSimulation(listUrls(12));
   simulation.silentSocketCount = Infinity;

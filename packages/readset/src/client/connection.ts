@@ -77,6 +77,8 @@ export class Connection {
   #successor: DialedSocket | undefined;
   /** Outlasts the last attempt. Its dials may wait in the queue of a busy server, and new ones would start at its end. */
   #pendingRace: PendingRace | undefined;
+  /** The `timeoutCount` of the next race that connects. */
+  #timeoutCount = 0;
   #server: Server;
   /** The server of the last connection, which the next attempt dials last, and the servers that it has named. */
   #previous: { server: Server; targetUrls?: readonly string[] | undefined } | undefined;
@@ -147,7 +149,7 @@ export class Connection {
   /** Ends a backoff, or an attempt that may wait for a network that has gone. */
   retryNow(): void {
     if (this.isConnected) return;
-    this.#failureCount = 0;
+    this.#failureCount = this.#timeoutCount = 0;
     this.#scheduleConnect(0);
   }
 
@@ -159,7 +161,7 @@ export class Connection {
   setPaused(isPaused: boolean): void {
     if (isPaused === this.#isPaused) return;
     this.#isPaused = isPaused;
-    this.#failureCount = 0;
+    this.#failureCount = this.#timeoutCount = 0;
     this.#previous = undefined;
     this.#reconnect(new Error("the client was paused"), 0);
   }
@@ -208,7 +210,11 @@ export class Connection {
       if (this.#attempt !== attempt) return;
       const successor = winner?.isOpen ? winner : undefined;
       this.#successor = this.#pendingRace = undefined;
+      const timeoutCount = this.#timeoutCount;
+      this.#timeoutCount = 0;
       const race = {
+        timeoutCount,
+        onTimeout: () => void (this.#timeoutCount = timeoutCount + 1),
         listCandidates: () => this.#listCandidates(),
         isAcceptable: ({ server, hello }: DialedSocket) =>
           !this.#servers.adoptUrls(server, hello.servers) && !hello.avoid,
@@ -230,6 +236,7 @@ export class Connection {
 
   #useSocket(attempt: Attempt, dialed: DialedSocket): void {
     attempt.dialed = dialed;
+    this.#timeoutCount = 0;
     this.#server = dialed.server;
     this.#previous = { server: dialed.server };
     attempt.lease = new Lease(this.#dialer.maxStalenessMs);

@@ -27,8 +27,15 @@ export interface DialRace {
   acceptsAny?: boolean;
   /** The only candidate may be a load balancer, whose next server may answer better. */
   mayBeBalanced?: boolean;
+  /**
+   * The number of races in a row before this one that timed out. The client's path may be congested by the dials
+   * themselves, so each makes the steps four times longer.
+   */
+  timeoutCount?: number;
   /** Called once no step will dial again. */
   onLastStep?: (() => void) | undefined;
+  /** Called if the race reaches `DIAL_TIMEOUT_MS`, before it ends. */
+  onTimeout?: () => void;
 }
 
 /** Opens the WebSockets of one client. */
@@ -110,10 +117,14 @@ export class Dialer {
         if (fallback) return finish();
         const { dialCount, delayMs } = this.getStep(index, race.listCandidates().length, race.isUrgent);
         if (dialCount === 0) race.onLastStep?.();
-        stepTimer = setTimeout(() => startStep(index + 1), delayMs);
+        const delayFactor = 4 ** Math.min(race.timeoutCount ?? 0, QUICK_STEP_COUNT);
+        stepTimer = setTimeout(() => startStep(index + 1), delayMs * delayFactor);
         for (let count = 0; count < dialCount; count++) void dialNext();
       };
-      const timeoutTimer = setTimeout(giveUp, DIAL_TIMEOUT_MS);
+      const timeoutTimer = setTimeout(() => {
+        race.onTimeout?.();
+        giveUp();
+      }, DIAL_TIMEOUT_MS);
       signal.addEventListener("abort", giveUp);
       startStep(0);
     });

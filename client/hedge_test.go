@@ -20,3 +20,22 @@ func TestClientKeepsAnAvoidedServerWhileTheOthersAreSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestClientWhoseRacesTimeOutEndsUpWithOneDialInEach(t *testing.T) {
+	urls := listZoneURLs(t)
+	runWithMocks(t, urls, func(m *mockCluster) {
+		countDials := func() (count int) {
+			for _, server := range m.servers {
+				count += server.dialCount
+			}
+			return count
+		}
+		m.connect(Options{URLs: urls})
+		m.silenceServers(urls)
+		m.advanceTime(time.Minute)
+		dialCount := countDials()
+		m.advanceTime(10 * dialTimeout)
+		require.LessOrEqual(m.t, countDials()-dialCount, 10)
+		require.Greater(m.t, countDials(), dialCount)
+	})
+}
