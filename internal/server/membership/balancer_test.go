@@ -1,10 +1,13 @@
 package membership
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // runBalancer returns how many clients were asked to move in duration, and how many remain. Those asked leave if canLeave.
@@ -185,4 +188,22 @@ func TestServerThatRecoversLastFromAnOutageIsNotAvoided(t *testing.T) {
 func TestServerThatIsCutOffWhileTheOthersAreLateStillMovesItsClients(t *testing.T) {
 	_, remainingCount := runBalancer(new(Balancer), 2*leaseDuration, &View{Leases: []Lease{{}}, Timestamp: 5e6}, true, stopFeed)
 	require.Zero(t, remainingCount)
+}
+
+// A server without CPU samples rarely, and each round of moves waits for the departures of the last.
+func TestKnownIssueStarvedServerMovesItsClientsSlowly(t *testing.T) {
+	const starvedInterval = 500 * time.Millisecond
+	b, remainingCount := new(Balancer), 8500
+	for now := starvedInterval; now <= 2*time.Second; now += starvedInterval {
+		plan := b.Plan(now, Sample{Delay: now * 3 / 4, ConnectionCount: remainingCount}, &View{Leases: []Lease{{}}, ReadTime: now})
+		for range min(plan.MoveCount, remainingCount) {
+			remainingCount--
+			b.RecordDeparture(now)
+		}
+	}
+	var violation error
+	if remainingCount > 8500/4 {
+		violation = fmt.Errorf("%d clients remain after 2 s, on a server with the CPU for a quarter of 8500", remainingCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -1,0 +1,82 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/servertest"
+)
+
+// slowLinkStore holds back the lowest frontier of one server, and reports a slow link to a storage node.
+type slowLinkStore struct {
+	*kvtest.Store
+	isSlow atomic.Bool
+}
+
+type heldFrontier struct {
+	kv.Frontier
+	minimum kv.Timestamp
+}
+
+func (f heldFrontier) GetMinimum() kv.Timestamp { return f.minimum }
+
+func (s *slowLinkStore) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
+	var minimum kv.Timestamp
+	s.Store.Follow(from, func(update *kv.FeedUpdate) {
+		held := *update
+		if update.Frontier != nil && s.isSlow.Load() {
+			held.Frontier = heldFrontier{update.Frontier, minimum}
+		} else if update.Frontier != nil {
+			minimum = update.Frontier.GetMinimum()
+		}
+		observe(&held)
+	})
+}
+
+func (*slowLinkStore) IsInMinority() bool { return false }
+
+func (s *slowLinkStore) GetLinkDelay() time.Duration {
+	if s.isSlow.Load() {
+		return time.Minute
+	}
+	return 0
+}
+
+func TestClientLeavesAServerWhoseFrontierWaitsForASlowLink(t *testing.T) {
+	t.Parallel()
+	slowConfig, otherConfig := newVersionConfig(t, "1"), newVersionConfig(t, "1")
+	store := &slowLinkStore{Store: slowConfig.Store.(*kvtest.Store)}
+	slowConfig.Store, otherConfig.Store = store, store.Store
+	slow, other := servertest.Start(t, slowConfig), servertest.Start(t, otherConfig)
+	var isConnected, hasMoved atomic.Bool
+	connected, err := client.New(client.Options{
+		URLs: []string{slow.GetURL()}, MaxStaleness: time.Hour,
+		// The single URL is a load balancer, which sends only the first connection to the slow server.
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isConnected.Load() {
+				address = strings.TrimPrefix(other.GetURL(), "http://")
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+		OnConnectionChange: func(_ string, err error) {
+			isConnected.Store(isConnected.Load() || err == nil)
+			hasMoved.Store(hasMoved.Load() || errors.Is(err, client.ErrMoved))
+		},
+	})
+	require.NoError(t, err)
+	defer connected.Close()
+	require.Eventually(t, isConnected.Load, testTimeout, time.Millisecond)
+
+	store.isSlow.Store(true)
+	require.Eventually(t, hasMoved.Load, testTimeout, time.Millisecond)
+}
