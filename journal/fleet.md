@@ -450,3 +450,24 @@ The oracle's process took 2.7 cores, and its machine sent 91,000 segments a seco
 than the 100 ms at which the admission window shrinks: the p90 of a commit was 51 to 102 ms.
 
 **Sixth question.** What are the figures of the fleet on 12 servers with today's server, in three runs, with TypeScript, under faults and with a hot write?
+
+At ae205c45, with default settings. No run had a wrong result or a lost commit. Two Go runs, not three.
+
+| Run | Claim p50 / p99, ms | Late updates; refusals | Notes |
+|---|---|---|---|
+| Go | 40 / 237 | 6,908 in the warm-up; 0 | One server lost 4.8 cores to its host, and moved its clients. Generator lag p99 72 ms |
+| Go, that machine replaced | 43 / 260 | 0; 0 | The new machine lost 4.2 cores. Generator lag p99 43 ms |
+| TypeScript | 43 / 198 | 0; 0 | Servers took 36 cores, against 27 with Go. Generator lag p99 4 ms |
+
+| Event, one run each | Worst push | Slowest answer |
+|---|---|---|
+| The oracle is killed | 0.6 s | 0.9 s |
+| A storage node loses power | 0.5 s | 0.7 s |
+| A zone of 20 storage nodes is cut off for 8 s | 0.8 s | 1.4 s |
+| A server is killed | 3.3 s | 2.9 s |
+| A server is paused | 4.8 s | 4.1 s |
+| Five writes under 200,000 different results | 0.6 s; bystanders' p99 123 ms | |
+
+Throughout the last 40 s of the run with faults, a few sockets a second moved, each within 350 ms. I did not find which server asked for that.
+
+**Seventh question.** Does the fleet hold on 340,000 sockets once [clients slow their dials](bugs/dials-congest-their-link.md)? This run has 33 generator machines, so it cannot tell that change from the lighter load of each link.
