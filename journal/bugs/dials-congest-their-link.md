@@ -4,6 +4,7 @@
 - **Symptom:** Five links saturated, and had not recovered three minutes after the traffic stopped. One machine made 8,000 dials and retransmitted 44,000 SYNs a second.
 - **Cause:** A race makes eight dials in its 10 s, and the backoff between races ends at 3 s. So clients that reach nobody never sent less, and their answers waited in the link's queue beyond the timeout.
 - **Fix:** Each race in a row that timed out makes the steps of the next four times longer. From the fourth on, a race has one dial.
+- **Open:** In the next run, three links still saturated, and took 40 to 80 s to recover.
 - **Rejected:** One dial right after the first timeout would slow the recovery from every short outage. A longer backoff leaves a client without any dial when its network returns.
 - **Cost:** After half a minute without any answer, each server that is still silent can cost a client another 10 s. Dials that fail at once, as in a dead zone without a route, change nothing.
 - **Tests:** `TestClientWhoseRacesTimeOutEndsUpWithOneDialInEach`, and its counterpart in silence.test.ts. They count dials, and model no link.
