@@ -141,3 +141,42 @@ so its clients refuse busy servers for longer. The storage faults of `minority` 
 At scale 0.01 on 4 cores of a busy machine, one run of `mobile-clients,slow-node` had no violation, and missed two bounds. Mobile clients reconnected 1.09 times an hour, against a bound of 0.5
 and 0.01 before: the price of leaving a silent server within about 2 s instead of 8 s. `slow-link-server` had a push of 2.47 s, and one of 2.22 s after its first late period.
 `slow-link-to-clients` took 2.20 s, and the other nine faults at most 1.71 s.
+
+## With stable moves
+
+After stable-moves.md and bugs/dials-outrun-handshakes.md, at `3ef088b6`. docs/guarantees.md has each figure. The six runs waited 314, 13, 33, 165, 23 and 2 s for the host; the first is the first figure of each row.
+Every violation was a late update: 22,579 to 27,418 in each run with server faults, and none with storage and slow faults.
+
+| Fault | Worst push before | After | Where the time goes |
+|---|---|---|---|
+| `pause-server` | 4.45 | 1.75 to 2.42 | Detection and dial 1.3 to 1.5, resubscription 0.5 to 1.0. 1.1 dials for each client |
+| `isolate-server` | 4.59 | 2.49 to 2.83 | 1.3 to 1.7, and 1.2 to 1.8 |
+| `kill-server` | 1.93 | 3.08 to 3.16 | It now ran third, with 15,000 clients instead of 8,500, so the two are not comparable. Resubscription is 2.6 to 2.9 |
+| `isolate-zone` | 5.1 to 6.0 alone; 8.70 after other faults | **10.15 to 10.45** | 99% had left by 1.8 s, and resumed by 4.2 to 5.1 s |
+| Behind HAProxy: pause; isolate | 3.53; 5.30 | 3.34; **8.65** | Departure: 4 to 5 dials for each client |
+| `slow-cpu-server`; `slow-link-server` | 5.03; 4.50 | **5.48; 6.70** | Those that left the first resumed in 0.24 s, so the server was slow to move them |
+
+Much of the gain is that of cheaper first runs; the changes were not run apart. **The last three rows are no better, and partly worse.** Moves are now slower by design, and a move behind one URL
+is no longer urgent. Either may be the cause, and neither was measured by itself.
+
+The 10 s of `isolate-zone` are the duration of the fault, so something waited for its end. At scale 0.01, after `kill-server`, pushes took 0.75 s, and a log showed both isolated servers in a minority
+throughout, which rules out a flapping detector at that scale. An untested guess: the three earlier faults leave one server at its limit of 18,976 sockets.
+
+A profile of a resume is flat. Each moved socket costs its server about 100 µs for the handshake and 50 µs for its token, and the Go client 240 µs for the dial, mostly in system calls. Nothing was changed there.
+
+| `mobile-clients`, scale 0.01 | Reconnects for each client and hour | Dials in 30 s |
+|---|---|---|
+| Before | 1.09 | |
+| `TCP_THIN_LINEAR_TIMEOUTS` on the server's sockets | 0.64, 0.64 | 2,000 to 2,200 |
+| With it, three round trips for TCP's repair instead of five | 3.2, 3.5 | 2,000 to 2,200 |
+| With it, a moving average of the round trip and a later race (current) | 0.64, 0.78, 0.88 | 1,100 to 1,200 |
+
+The bound of 0.5 needs a longer wait, and a failover within 2 s at a round trip of 220 ms needs a shorter one. A dial of the client's own server could tell the two cases apart, but not behind a load balancer.
+
+With `--haproxy leastconn`, `slow-cpu-server` at scale 0.01 took 7.2 s. Deferring accepts before the first departure was tried on overloaded cores, where it took 25 s, and dropped.
+
+## A slow link to one storage node
+
+The mesh replaces a link by a relay only when nothing arrives, so a congested link stayed in use. The frontier of some regions then lagged, which moved nobody, since a lost region does the same on every server.
+A frontier's lag now counts as the server's own delay up to the round trip of its slowest live link. `chaos --scale 0.01 --faults slow-link-pair`, one run each: the worst push fell from 3.53 to 1.85 s, and the
+mutation outage from 9.3 to 3.0 s. Relaying around a slow link would move no client, but a busy node answers late on every path; that was not built.

@@ -78,7 +78,8 @@ The runs at scale 0.1 are in failover-runs.md.
 
 ## Constants
 
-The count of 74 covered the balancer, the shedder, and the clients' dials, paths, watchdogs and backlogs: 23 in the server, 27 in Go and 24 in TypeScript. Their successors have 44: 15, 12 and 14,
-and the 3 bounds of `maxStalenessMs`. **The goal of 37 is missed.** Each of the rest is a separate decision, and writing it as an expression would only hide it.
+The count of 74 covered the balancer, the shedder, and the clients' dials, paths, watchdogs and backlogs: 23 in the server, 27 in Go and 24 in TypeScript. Their successors had 44: 15, 12 and 14,
+and the 3 bounds of `maxStalenessMs`. Each client has since lost three (the delay of a server with room, the age of a stable connection, and the lower bound of a failback, which is now a fraction of the upper)
+and gained one, the gain of its moving average. That makes 40, or 42 with that fraction. **The goal of 37 is missed.** Each of the rest is a separate decision, and writing it as an expression would only hide it.
 
 `--heartbeat-interval` was accepted and ignored. Removing it would stop servers whose unit files have it, for no gain, so it again sets the interval of the clients that ask for no lease.

@@ -20,7 +20,7 @@ A cell has the mutation outage and the worst push of each run, in seconds. The f
 | 0.06 | 3.06, 3.74; 5.34, 7.47; 3.73, 4.95 | 1.80, 2.59; 2.01, 2.64; **63.86, 62.20** |
 | 0.1 | 13.02, 12.77; **37.48, 34.49** | 4.54, 6.84; **43.39, 39.51** |
 
-**Open.**
+**Open** at the time. dials-outrun-handshakes.md and ../stable-moves.md have two causes of such collapses, and stalled-client-skips-stale.md that of the missing notice.
 - The three runs in bold collapsed, with and without the fix, and were not traced. The load average of the 32-core machine was 89 to 184 after them, and the generator lagged by 3.4 to 6.3 s.
   The run of 63.86 s had a delivery p99 under 90 ms in the seconds before the fault, so other work may not be the whole cause. Its clients reconnected twice as often as in the other runs.
   Every violation was a late update. In the run of 43.39 s, one update was over 4 s late with no notice of staleness.
