@@ -54,3 +54,28 @@ A fixed rate or priority cannot know what a cluster bears, and the delay arises 
 Its floor is one batch, so that a slow foreground cannot stop a job.
 
 **Cost.** It is as strict when latency is low: with a steady p99 of 6 ms, it slows an import several times to save a few milliseconds. It sees only the mutations of its own server. A backup passes no server, so it has only a lower class in the stores' read queues.
+
+## Measurements
+
+[performance.md](../docs/performance.md#bulk-jobs) has the final figures. These are single runs on 32 idle cores, with 500 claims a second unless noted:
+
+| Import | Rows/s | Claim p99, against steady |
+|---|---|---|
+| 4 million rows, transactions of 1,000 rows, one claim a second | 132,000 | 62 ms, in 30 claims |
+| 2 million rows, transactions of 1,000 rows | 36,000 | 2.5x |
+| 1 million rows, transactions of 250 rows | 99,000 | 2.5x |
+| 3 million rows, transactions of 250 rows, no claims | 185,000 | |
+
+The throttle held the p99 in both cases, and smaller transactions let it admit more. The last two rows also have the faster reader, 48 requests in place of 32, and shorter stalls of Pebble's log, so no change was measured by itself.
+
+| Target | Result |
+|---|---|
+| Import 4x | **Missed narrowly:** 3.8x in the medians of alternating runs. The previous release does 47,000 rows/s on this machine, where the target assumed 34,000. At 30 million rows, with half the block cache, the rate fell to 131,000 |
+| Restore 5x | **Not shown:** 2.4x at a million rows, with a third of the storage CPU. 30 million rows went at 4.7 times the previous release's rate for a million; that release was not run on so many |
+| Restore rising with nodes | **Not shown.** The runs took 4 s |
+| Foreground p99 3x | Met by import and export, and by backups of up to 3 million rows. **Missed** at 30 million rows: index build 3.3x, backup 4.2x, schema check 4.4x, of a steady p99 of 4.1 ms that was sampled for 8 s |
+| Claims on cold data 2x | 1.5x, for 8 s. The benchmark drops the virtual machine's page cache, and not its host's |
+
+A backup has no feedback from the foreground, which is the likely cause of its miss. The throttle watches a mutation's answer and not its push. The index build ran at 367,000 rows/s on 3 million rows, and was not profiled on 30 million.
+
+`chaos --follow-changes`, with a bucket of SeaweedFS, passed twice at scale 0.01: 12 faults in all, 30 kills of the consumer and the backup, 20 restores, and no violation in 1.9 million results.

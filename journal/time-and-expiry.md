@@ -49,6 +49,20 @@ Of the removal, Pebble's flushes and compactions take two thirds, the scan a fif
 - Range deletions would save the tombstones, but not the compactions, since each truck's expired rows lie between live rows. A sweep also reads off the actor, so a range could cover a later write.
 - A compaction filter would make removal almost free. Pebble has none.
 
+### Range deletions
+
+The first of those arguments was half wrong. A sweep now deletes 256 or more adjacent versions as one range, unless the region has written into it since the scan began. On 8 busy cores, one run each:
+
+| Ranges | Removal, us a row | Rows on disk, MiB |
+|---|---|---|
+| From the first to the last version of each step | Not measurable | 271, then 271 after 60 s |
+| **Up to the bounds of the step, so that successive ranges touch** | 5.0, or 7.1% of 71.5 | 655, then 81 after 120 s |
+
+Pebble drops a file only if touching ranges cover it. The first run was also too short for the flush of its deletions, so the rows do not show the gain of touching by itself. The scan now takes four fifths of the profiled work, and compactions 0.5 us.
+
+**This is the best case.** In the benchmark every row expires. Where expired rows lie between live rows, compactions still rewrite those, and runs below 256 keys cost what they did. Neither was measured.
+The simulation did not catch a range that covers a later write, so a test with a slow scan does.
+
 ## Soaks
 
 Both ran at scale 0.01 with few sockets, on 4 cores that other tests shared.
@@ -59,4 +73,13 @@ Both ran at scale 0.01 with few sockets, on 4 cores that other tests shared.
 | 1 min, 1 min, for 24 min | From minute 6 on, the rows of one node took 28 to 52 MB with no trend, while it removed 567,000 versions |
 
 The first says little about the disk. From minute 28 on, a stream that had been refused as too old held all versions. That was a bug, and such a stream now releases its hold.
-The target of a flat soak with a lifetime of 5 minutes is therefore not shown.
+The target of a flat soak with a lifetime of 5 minutes was therefore not shown then.
+
+Two later runs of 41 and 40 minutes, on 8 shared cores, met every bound that they judged, with no violation in 1.9 million results each. The second had range deletions.
+
+| After minute 20 | Delivery p99, ms | Storage memory, MiB | Server memory, MiB | Disk without request records, MiB |
+|---|---|---|---|---|
+| First | 48.6, then 29.1 | 2,182, then 2,053 | 1,104, then 1,127 | 749, then 706 |
+| Second | 25.0, then 24.7 | 2,213, then 1,825 | 902, then 902 | 670, then 697 |
+
+Their latency followed the other work on those cores, and one minute of the second had a p99 of 1,032 ms. Storage memory swings by a third in a cycle of about ten minutes, whose cause was not traced.
