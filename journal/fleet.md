@@ -472,6 +472,6 @@ Throughout the last 40 s of the run with faults, a few sockets a second moved, e
 
 **Seventh question.** Does the fleet hold on 340,000 sockets once [clients slow their dials](bugs/dials-congest-their-link.md)? This run has 33 generator machines, so it cannot tell that change from the lighter load of each link.
 
-Not yet. One run at 9de7c757: claim 53 / 45,613 ms, 625,179 late updates, all announced, no refusal and no violation. Thirty machines made about 12,000 dials each, for their 10,300 clients. The other three fell into the storm, with 164,000 to 370,000 dials
+Not yet. One run at 9de7c757: claim 53 / 45,613 ms, 625,179 late updates, no refusal and no wrong result. Thirty machines made about 12,000 dials each, for their 10,300 clients. The other three fell into the storm, with 164,000 to 370,000 dials
 and up to 33,000 retransmissions a second. Two of them had lost 3 to 5 cores to their hosts just before. **They now recovered, but only after 40 to 80 s,** when the traffic had stopped. A healthy machine sent 60,000 segments a second, with the tunnel's, and a saturated one 120,000 to 148,000,
 so the links had room for twice the load and not for the dials. The first two races of a client still make 14 dials. The next thing to try is a race that makes one dial unless the client has evidence that its own path works.
