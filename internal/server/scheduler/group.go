@@ -107,10 +107,15 @@ func (g *Group) Close() {
 	if g.isClosed.Swap(true) {
 		return
 	}
-	for _, member := range g.members {
+	subscriptions := make([]*Subscription, len(g.members))
+	for index, member := range g.members {
 		member.subscription.Close()
+		subscriptions[index] = member.subscription
 	}
-	g.scheduler.host.Go(g.releaseMemory) // the caller may hold g.mutex
+	g.scheduler.host.Go(func() { // the caller may hold g.mutex
+		g.scheduler.removeClosed(subscriptions) // waits for a member that is joining, which sets its invocation
+		g.releaseMemory()
+	})
 }
 
 // Advance requests a label above every commit acknowledged before the call.
