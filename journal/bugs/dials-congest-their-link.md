@@ -6,5 +6,5 @@
 - **Fix:** Each race in a row that timed out makes the steps of the next four times longer. From the fourth on, a race has one dial.
 - **Open:** In the next run, three links still saturated, and took 40 to 80 s to recover.
 - **Rejected:** One dial right after the first timeout would slow the recovery from every short outage. A longer backoff leaves a client without any dial when its network returns.
-- **Cost:** After half a minute without any answer, each server that is still silent can cost a client another 10 s. Dials that fail at once, as in a dead zone without a route, change nothing.
+- **Cost:** After half a minute without any answer, each server that is still silent can cost a client another 10 s. In an independent test, the last of 30 clients was current 2.4 to 6.5 s after an outage of 90 s (four runs), against 0.5 to 2.1 s at 736d1cde (three). Dials that fail at once, as in a dead zone without a route, change nothing.
 - **Tests:** `TestClientWhoseRacesTimeOutEndsUpWithOneDialInEach`, and its counterpart in silence.test.ts. They count dials, and model no link.
