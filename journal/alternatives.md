@@ -87,3 +87,17 @@ inexact labels per run.
 docs/alternatives.md has the runs. In the same series `d8c76a2` had a claim p50 / p99 of 32 / 96 ms at scale 0.09, so the capacity rose by about a third.
 The service's other runs were 17 / 105 ms at 0.1 with intervals of 10 and 2 ms, and on another machine 16 / 81 ms at the same settings and 12 / 32 ms at 0.05, where `0ccb2b16` had 12 / 31 ms.
 One run at 0.11 on a disturbed host, whose intervals changed every 6 s, had a p99 of 131 ms or more and 653 violations. Their kind was not recorded.
+
+## After the work on the collector
+
+docs/alternatives.md has the runs, of `9493059e`. An earlier series had a readset without the heartbeat class, on a machine whose host took 0.3 to 1 of each 8 cores during the first runs, probably for the first touch of memory. Cells are claim p50 / p99 in ms, one run each.
+
+| Scale | readset | Service, current build | Service, `9c81c87` |
+|---|---|---|---|
+| 0.01 | 5 / 8 | 5 / 11 | 6 / 12 |
+| 0.05 | 9 / 56 | 10 / 31 | 10 / 48 |
+| 0.1 | 11 / 46 | 114 / 1,425, with violations (disturbed) | 19 / 95 |
+| 0.12 | | No report (disturbed) | 281 / 700, with violations (disturbed) |
+| 0.14 | A client had no first result within a minute of connecting, also at 0.16 (disturbed) | | 1,712 / 3,850, with violations (disturbed) |
+
+readset's two failed setups did not recur, in four local runs or in any run at 0.13 to 0.15 of the final series. The likely cause is a storm of reconnects after [late heartbeats](collector-cost.md); no logs were kept.
