@@ -75,3 +75,8 @@ The writes of a large fan-out now start on one worker (936e367a).
 
 The median is 5.5 ms until the winner's answer, 0.4 until the first board, and 2.4 for the fan-out. Six nodes share one disk there, on which a sync takes 0.57 ms, and replication 1.6.
 With the data in memory, one run had an answer of 3.6 ms and a claim of 6.4. On a busy machine, the generator took three times as long to receive a fan-out of 830 as the servers took to write it.
+
+At a9375014, with that change and gentler collections, one run with 12 claims on the hub had 8.6 / 18.8 ms. The host withheld 1.3 cores.
+
+Three runs of that commit at a 2 ms round trip had 24 / 45, 28 / 56 and 23 / 39 ms, against the earlier 17 to 18 / 22 to 30. They shared their disk with `chaos` and `neighbor`, and the host withheld 2.4 cores.
+So they neither show the target, nor rule out a regression. That needs a run by itself.
