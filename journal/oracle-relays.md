@@ -78,3 +78,6 @@ A profile showed what was saturated. A frame that spanned chunks of 64 KiB was c
 | A quiet host, three runs | 800 | 408, 438, 465 | 658, 702, 692 |
 
 The last four rows compare builds with other changes too. No run had a violation. On the slow host, servers fell off the log in all nine runs before, and in two afterwards; on the quiet host in two, and in none.
+
+On an idle machine, three alternating runs of `oracle --duration 4s --rate 800000` gave 706,000, 660,000 and 739,000 commits/s at bd852bb6, against 665,000, 707,000 and 709,000 at 736d1cde. The oracle took 1.3 cores instead of 1.6.
+So the overlap of requests costs nothing there, although it was slower on starved cores.
