@@ -2,6 +2,7 @@ package typescript
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"strings"
 	"unicode/utf8"
 
@@ -60,6 +61,26 @@ func (i *instance) decodeUTF8(arguments []quickjs.Value) (quickjs.Value, error) 
 	result := i.vm.NewArray([]quickjs.Value{text, quickjs.NewNumber(float64(readCount)), quickjs.NewBoolean(utf8.Valid(source[:readCount]))})
 	i.vm.Release(text)
 	return result.Disown(), nil
+}
+
+// decodeFormComponent keeps a "%" that starts no escape, which net/url refuses, and replaces invalid UTF-8 with U+FFFD.
+func (i *instance) decodeFormComponent(arguments []quickjs.Value) (quickjs.Value, error) {
+	text, err := i.readBoundedString(arguments[0], "URLSearchParams", maxEncodedBytes)
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	source, decoded := []byte(strings.ReplaceAll(text, "+", " ")), make([]byte, 0, len(text))
+	for len(source) > 0 {
+		if source[0] == '%' && len(source) >= 3 {
+			if extended, err := hex.AppendDecode(decoded, source[1:3]); err == nil {
+				decoded, source = extended, source[3:]
+				continue
+			}
+		}
+		decoded, source = append(decoded, source[0]), source[1:]
+	}
+	decoded, _ = unicode.UTF8.NewDecoder().Bytes(decoded) // the decoder accepts all input
+	return i.vm.NewString(string(decoded)).Disown(), nil
 }
 
 func (i *instance) encodeBase64(arguments []quickjs.Value) (quickjs.Value, error) {

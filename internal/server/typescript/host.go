@@ -78,6 +78,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("setUrlComponent", 3, i.setURLComponent)
 	add("encodeUtf8", 1, i.encodeUTF8)
 	add("decodeUtf8", 2, i.decodeUTF8)
+	add("decodeFormComponent", 1, i.decodeFormComponent)
 	add("encodeBase64", 1, i.encodeBase64)
 	add("decodeBase64", 1, i.decodeBase64)
 	add("applyLocale", 5, i.newLocaleFunction())

@@ -15,6 +15,8 @@ export interface WebHost {
   encodeUtf8(text: string): ArrayBuffer;
   /** Unless `isLast`, it leaves the bytes of an incomplete last character unread. */
   decodeUtf8(bytes: ArrayBuffer, isLast: boolean): [text: string, readByteCount: number, isValid: boolean];
+  /** Decodes a name or a value of application/x-www-form-urlencoded. */
+  decodeFormComponent(text: string): string;
   /** Returns null if a character is above U+00FF. */
   encodeBase64(binary: string): string | null;
   /** Returns null if `text` is invalid. */

@@ -22,18 +22,11 @@ function convertToPair(entry: Iterable<unknown>): Pair {
 }
 
 export function createGlobals(host: WebHost): Record<string, unknown> {
-  function decodeFormComponent(text: string): string {
-    return text.replaceAll("+", " ").replace(/(?:%[\da-f]{2})+/gi, (escapes) => {
-      const bytes = Uint8Array.from(escapes.slice(1).split("%"), (digits) => parseInt(digits, 16));
-      return host.decodeUtf8(bytes.buffer, true)[0];
-    });
-  }
-
   function parseQuery(query: string): Pair[] {
     const members = query.replace(/^\?/, "").split("&").filter(Boolean);
     return members.map((member) => {
       const [name = "", ...valueParts] = member.split("=");
-      return [decodeFormComponent(name), decodeFormComponent(valueParts.join("="))];
+      return [host.decodeFormComponent(name), host.decodeFormComponent(valueParts.join("="))];
     });
   }
 
