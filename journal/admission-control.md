@@ -216,3 +216,29 @@ the unannounced delays of `fleet.md` is a guess. The label that ends staleness n
 cores. It had no feed reset either, but 32,000 refusals a second, and only 1,800 to 3,900 commits against 7,500 at scale 0.15. The backlog took 75 s to drain
 after the traffic stopped, and the run was ended before its check. So waiting does not help in a long overload: a server still lets 4,000
 refused mutations a second return, whatever it commits. Pacing them by its own commit rate is the next step.
+
+## Latency that the load does not cause
+
+The window is the number of permits that ended in the last 100 ms, so it shrank whenever commits took over 120 ms, for whatever reason. In [fleet runs](fleet.md), servers on hosts that stole
+CPU refused 13,000 to 200,000 mutations at half of their CPU. `window_test.go` models it: 1 to 12 servers, one storage queue whose speed varies by 30%, and a path delay.
+
+A long path and a queue look alike until the window changes. Each design below removed most refusals at half of the capacity. They differ when 12 servers overload one queue, which had 125 ms before:
+
+| Design | Mean queue, 12 servers | Why |
+|---|---|---|
+| The latency that remains after two rounds at the lowest target is the base; drop it at 1.5 times that | 970 ms, and 510 ms with one server | The measured latency lags the drain |
+| The base is a latency that does not fall with the number of open permits | 125 ms, but 760 ms once a base was adopted | And paths of 125 to 200 ms were not detected: bursts keep the window from shrinking far |
+| The first design, with a base that only falls during one backlog | 1,100 ms | A server takes the others' share of the queue for its base, as latecomers do in LEDBAT. Its larger share then does that to them |
+| All servers drain in the same second of the wall clock, as BBR's flows do | 950 ms | A window that doubles at once sends a burst. The burst ends within 100 ms, and so keeps the window's size whatever the latency |
+| **The same, but the target grows gradually, and a drain fixes the size by Little's law** | 210 ms; 155 ms with 3 servers, and 115 ms with one | Chosen (`batch/target.go`) |
+
+| Path delay, at half of the capacity | Refusals in 40 s before | After |
+|---|---|---|
+| Up to 120 ms | 0 | 0 |
+| 125, 150, 200, 300, 400 ms | 73,500, 110,818, 157,212, 223,868, 225,688 | 0 |
+| Exponential, with a mean of 160 ms | 222,224 | 0 |
+
+In overload on a path of 150 ms, goodput rose from 50-84% to 91-99%, and on one of 300 ms from 29-41% to 84-91%. The earlier figures are with storage of a constant speed.
+
+**Costs.** An overload that storage limits starts with up to 8 s of commits that take 200 ms instead of 120. A target of twice the base made another caller wait 302 ms then, so it is 50 ms less.
+First runs keep the lowest target: their latency includes the server's own processors, and a larger window delayed the mutations beside a mass resume.

@@ -368,7 +368,7 @@ func waitForTick(ctx context.Context, ticker *time.Ticker) bool {
 func registerAdmissionGauges(registerer prometheus.Registerer, pool *batch.Pool) {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "readset_admission_window", Help: "Mutations and first runs that may be in progress. It falls while they take over 100 ms.",
+		Name: "readset_admission_window", Help: "Mutations that may be in progress. It falls while they queue in storage for over 100 ms.",
 	}, func() float64 { return float64(pool.GetAdmission().WindowSize) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "readset_admission_delay_seconds", Help: "How long the first mutation or new subscription that is due has waited to start.",

@@ -44,7 +44,14 @@ func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
 		return true
 	}
 	startedCount := int(p.classes[class].runningCount) // each may yet acquire a permit
-	return len(p.busy) < maxWorkerCount/2 && p.getWindow(class).hasCapacity(now, startedCount) && (class != Mutation || p.getUpdateDelay(now) <= maxUpdateDelay)
+	window := p.getWindow(class)
+	hasCapacity := len(p.busy) < maxWorkerCount/2 && window.hasCapacity(now, startedCount)
+	if class != Mutation {
+		return hasCapacity // at the lowest target, since nothing else keeps first runs from delaying updates
+	}
+	isAdmitted := hasCapacity && p.getUpdateDelay(now) <= maxUpdateDelay
+	window.hasBacklog = window.hasBacklog || !isAdmitted
+	return isAdmitted
 }
 
 // chooseJob returns the leaf whose first job may start now, or nil.

@@ -177,8 +177,11 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 			pool.AddTo(Route{Class: Mutation}, job)
 		}
 		pool.AddTo(Route{Class: Mutation}, job)
-		sleepFor(time.Second)
-		for range 100 {
+		for range (drainInterval + 2*drainTime) / windowPeriod {
+			sleepFor(windowPeriod)
+			require.Less(t, pool.GetAdmission().WindowSize, 2200, "a larger window is tried until the first drain")
+		}
+		for range 700 {
 			sleepFor(11 * time.Millisecond)
 			require.InDelta(t, 1125, pool.GetAdmission().WindowSize, 130)
 			mutex.Lock()
@@ -212,7 +215,7 @@ func TestPermitsExpireAndALateReleaseFreesNothing(t *testing.T) {
 		Permit{}.Release(true)
 		sleepFor(0)
 		require.Len(t, getPermits(), 2*minWindowSize)
-		sleepFor((targetPeriodCount + 1) * windowPeriod)
+		sleepFor((minTargetPeriodCount + 1) * windowPeriod)
 		getPermits()[minWindowSize].Release(true)
 		sleepFor(0)
 		require.Len(t, getPermits(), 2*minWindowSize+1)

@@ -154,7 +154,11 @@ func (m *model) checkInvariants() {
 	}
 	for _, window := range p.windows {
 		assert.Equal(t, sum(window.opened[:]), window.openCount)
-		assert.Equal(t, sum(window.ended[:]), window.endedCount)
+		var ended []int
+		for period := max(0, window.period-window.target.getPeriodCount()); period <= window.period; period++ {
+			ended = append(ended, window.ended[period%int64(len(window.ended))])
+		}
+		assert.Equal(t, sum(ended), window.endedCount)
 	}
 }
 

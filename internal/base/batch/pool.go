@@ -80,6 +80,7 @@ type Pool struct {
 // NewPool returns a Pool whose workers call flush after a batch of jobs, several of them at a time.
 func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 	p := &Pool{host: h, processorCount: processorCount, flush: flush, closed: h.NewSignal()}
+	p.getWindow(Mutation).target.wallClockOffset = time.Duration(h.WallClock().UnixNano()) - h.Now()
 	// The steady load gets longer turns than a herd, which takes all that it is offered.
 	for class := range classCount {
 		q := &p.classes[class]

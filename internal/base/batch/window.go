@@ -1,13 +1,13 @@
 package batch
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	minWindowSize = 128
 	windowPeriod  = 25 * time.Millisecond
-	// The window's size is the number of permits that ended in the last targetPeriodCount periods. By Little's law it grows
-	// while a permit lasts less than those, and shrinks while it lasts longer.
-	targetPeriodCount = 4
 	// A window loses at most one part in shrinkDivisor in each period. No permit ends during a pause of the process or of storage,
 	// and the backlog after it needs the size from before.
 	shrinkDivisor = 16
@@ -21,7 +21,12 @@ const (
 
 // window bounds the new work of one class that is in progress, and so the queues that it builds here and in other processes. Classes
 // differ in cost, so they share no window: the size that cheap mutations earn would start more first runs than the processors can finish.
+//
+// Its size is the number of permits that ended within its target duration. By Little's law it grows while a permit lasts less
+// than that, and shrinks while it lasts longer.
 type window struct {
+	target                target
+	hasBacklog            bool // work was denied admission in this period
 	period                int64
 	firstPeriod           int64         // the permits of earlier ones have expired
 	meanDuration          time.Duration // of successful permits
@@ -29,7 +34,7 @@ type window struct {
 	recentSize            int // the size at the end of the last period, shrunk
 	// By the period in which they began, and that in which they ended.
 	opened [maxExpiryPeriodCount]int
-	ended  [targetPeriodCount + 1]int
+	ended  [maxTargetPeriodCount + 1]int
 }
 
 // Permit is one unit of new work in progress.
@@ -44,8 +49,11 @@ func (w *window) advance(now time.Duration) {
 	for w.period = max(w.period, period-2*maxExpiryPeriodCount); w.period < period; {
 		w.period++
 		w.recentSize = w.getSize() - w.getSize()/shrinkDivisor
-		ended := &w.ended[w.period%int64(len(w.ended))]
-		w.endedCount, *ended = w.endedCount-*ended, 0
+		w.target.beginPeriod(w.period, w.openCount, w.hasBacklog)
+		w.hasBacklog, w.endedCount, w.ended[w.period%int64(len(w.ended))] = false, 0, 0
+		for earlier := max(0, w.period-w.target.getPeriodCount()); earlier < w.period; earlier++ {
+			w.endedCount += w.ended[earlier%int64(len(w.ended))]
+		}
 		lastExpired := w.period - min(max(int64(2*w.meanDuration/windowPeriod), minExpiryPeriodCount), maxExpiryPeriodCount)
 		for w.firstPeriod = max(w.firstPeriod, lastExpired-maxExpiryPeriodCount); w.firstPeriod <= lastExpired; w.firstPeriod++ {
 			w.endPermits(w.firstPeriod, w.opened[w.firstPeriod%maxExpiryPeriodCount])
@@ -60,7 +68,9 @@ func (w *window) endPermits(period int64, count int) {
 	w.openCount, w.endedCount = w.openCount-count, w.endedCount+count
 }
 
-func (w *window) getSize() int { return max(minWindowSize, w.endedCount, w.recentSize) }
+func (w *window) getSize() int {
+	return cmp.Or(w.target.drainSize, max(minWindowSize, w.endedCount, w.recentSize))
+}
 
 func (w *window) hasCapacity(now time.Duration, startedCount int) bool {
 	w.advance(now)
@@ -85,7 +95,7 @@ func (w *Worker) AcquirePermit() Permit {
 	// The last permit costs its cause as much.
 	isLast := window.openCount >= window.getSize()
 	for q := w.leaf; q.isCaller || isLast && q.cause != nil && q.class.IsNewWork(); q = q.parent {
-		q.credit -= targetPeriodCount * windowPeriod / time.Duration(window.getSize())
+		q.credit -= time.Duration(window.target.getPeriodCount()) * windowPeriod / time.Duration(window.getSize())
 	}
 	return permit
 }
@@ -125,6 +135,8 @@ func (t Permit) end(isSuccess bool, now time.Duration) {
 		w.endPermits(t.period, 1)
 	}
 	if isSuccess {
-		w.meanDuration += (min(time.Duration(w.period-t.period)*windowPeriod, MaxWaitTime) - w.meanDuration) / meanSampleCount
+		periodCount := min(w.period-t.period, maxExpiryPeriodCount)
+		w.meanDuration += (time.Duration(periodCount)*windowPeriod - w.meanDuration) / meanSampleCount
+		w.target.addSuccess(t.period, periodCount)
 	}
 }

@@ -122,6 +122,19 @@ func TestOverloadedStorageKeepsItsThroughputAndABoundedQueue(t *testing.T) {
 	}
 }
 
+// The smallest window would carry 640 commits a second.
+func TestSlowCommitsWithoutAQueueCauseNoRefusal(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const commitTime = 200 * time.Millisecond
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			time.Sleep(commitTime)
+			return commit()
+		}
+		result := f.offerLoad(load{duration: 6 * time.Second, interval: 500 * time.Microsecond, keyPrefix: "a"})
+		require.Equal(t, 12000, result.commitCount)
+	})
+}
+
 func TestMutationsThatWaitForAStalledRegionKeepNoOthersOut(t *testing.T) {
 	t.Run("commits", func(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
