@@ -5,22 +5,35 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 // hashedSnapshot answers point reads from a hash table, as the range cache does.
 type hashedSnapshot struct {
 	*memorySnapshot
-	values map[string][]byte
+	values    map[string][]byte
+	spanCount int
 }
 
-func (s hashedSnapshot) Get(key []byte) ([]byte, error) { return s.values[string(key)], nil }
+func (s *hashedSnapshot) Get(key []byte) ([]byte, error) {
+	s.spanCount++
+	return s.values[string(key)], nil
+}
+
+func (s *hashedSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
+	s.spanCount++
+	return s.memorySnapshot.Scan(span, reverse, expectedCount, visit)
+}
+
+func (s *hashedSnapshot) CountSpans() int { return s.spanCount }
 
 // prepareDispatchCalls seeds one district and returns some calls of each function of the dispatch app.
 func prepareDispatchCalls(b *testing.B) (*testApp, map[string][]function.Call) {
@@ -38,7 +51,7 @@ func prepareDispatchCalls(b *testing.B) (*testApp, map[string][]function.Call) {
 			app.requireValue(workload.SeedFunction, string(encode(batch.GetArguments())))
 		}
 	}
-	snapshot := hashedSnapshot{app.snapshot, map[string][]byte{}}
+	snapshot := &hashedSnapshot{memorySnapshot: app.snapshot, values: map[string][]byte{}}
 	app.snapshot.pairs.Scan(func(pair kv.Pair) bool {
 		snapshot.values[string(pair.Key)] = pair.Value
 		return true
@@ -59,12 +72,16 @@ func prepareDispatchCalls(b *testing.B) (*testApp, map[string][]function.Call) {
 			}
 		}
 	}
+	for _, name := range slices.Collect(maps.Keys(calls)) {
+		_, exportName, _ := strings.Cut(name, ":")
+		calls["computed:"+exportName] = calls[name]
+	}
 	checkpoint := workload.Mutation{Kind: workload.RecordCheckpoint, Sequence: 1000}
 	addCall("routes:recordCheckpoint", fleet.GetMutationArguments(checkpoint), workload.Identity{})
 	return app, calls
 }
 
-// BenchmarkDispatch runs the functions of the dispatch app on rows in memory. Use -cpu to scale.
+// BenchmarkDispatch runs the functions of the dispatch app on rows in memory, and traces the queries. Use -cpu to scale.
 func BenchmarkDispatch(b *testing.B) {
 	app, calls := prepareDispatchCalls(b)
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
@@ -72,8 +89,14 @@ func BenchmarkDispatch(b *testing.B) {
 			target := app.findFunction(name)
 			b.ReportAllocs()
 			b.RunParallel(func(iterations *testing.PB) {
+				snapshot, recorder := *calls[name][0].Snapshot.(*hashedSnapshot), new(patch.Recorder)
 				for index := 0; iterations.Next(); index++ {
-					if outcome, err := target.Run(&calls[name][index%len(calls[name])]); err != nil || outcome.Thrown != nil {
+					call := calls[name][index%len(calls[name])]
+					if call.Snapshot, snapshot.spanCount = &snapshot, 0; target.Kind() == function.Query {
+						call.Recorder = recorder
+						recorder.Begin(&snapshot)
+					}
+					if outcome, err := target.Run(&call); err != nil || outcome.Thrown != nil {
 						b.Errorf("error %v, thrown %v", err, outcome.Thrown)
 						return
 					}
