@@ -24,7 +24,8 @@ var productions = map[string][2][]string{
 		`(({ text, optional = text }) => ({ text, optional }))(@Object)`, `new (class { first = @Row.@Field; #second = @Row.@Field; third = this.#second; })()`,
 		`new (class extends (function (target) { return target; }) { @Field = @Row.@Field; })(@Object)`, `new Map([[1, @Object]]).get(1)`,
 	}},
-	"Member": {{`@Field: @Row.@Field`, `copy: @Row?.@Field`, `other: @Row.@Field ?? @Row.@Field`, `...@Row`}, {
+	"Member": {{`@Field: @Row.@Field`, `copy: @Row?.@Field`, `other: @Row.@Field ?? @Row.@Field`, `...@Row`, `@Field: a.@Field, @Field: a.@Field`}, {
+		`@Field: b.@Field, @Field: b.@Field, copy: b.@Field`,
 		`@Field: @Value`, `@Field: @Object.@Field`, `inner: @Object`, `list: @List`, `...@Object`, `...@Value`, `choice: @Value ? @Row.@Field : @Row.@Field`,
 		`both: @Value && @Row.@Field`, `either: @Row.@Field || @Row.@Field`, `deep: rows[3]?.nested?.rank ?? null`, `[@Row.text]: @Row.@Field`, `7: @Row.@Field`,
 		`"": @Row.@Field`, `get ["computed"]() { return @Row.@Field; }`, `get ["self"]() { return this.text; }`, `then: @Row.@Field`,
@@ -79,8 +80,10 @@ func TestGeneratedFunctionsMatchNode(t *testing.T) {
 	evaluateInNode, evaluate, random := startNode(t), newEvaluator(t), rand.New(rand.NewPCG(1, 1))
 	for range 3000 {
 		expression := wrapStatements(rows + `return JSON.stringify((() => { "use strict"; ` + generateFunctionBody(random) + ` })());`)
-		if actual := evaluate(expression); !strings.Contains(actual.Refusal, "useGrouping") {
-			require.Equal(t, evaluateInNode(expression), actual, expression)
+		expected, actual := evaluateInNode(expression), evaluate(expression)
+		clonesProxy := expected.Value == "threw DataCloneError" && strings.Contains(expression, "new Proxy") // which only Node.js refuses
+		if !strings.Contains(actual.Refusal, "useGrouping") && !clonesProxy {
+			require.Equal(t, expected, actual, expression)
 		}
 	}
 }

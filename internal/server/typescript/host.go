@@ -63,7 +63,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("runQuery", 2, i.runQuery)
 	add("schedule", 3, i.scheduleMutation)
 	add("cancel", 1, i.cancelMutation)
-	add("isAuthenticated", 0, i.isAuthenticated)
+	add("selectIdentity", 1, i.selectIdentity)
 	add("getClaim", 1, i.getClaim)
 	add("getVariable", 1, i.getVariable)
 	add("listVariables", 0, i.listVariables)
@@ -119,9 +119,13 @@ func (i *instance) cancelMutation(arguments []quickjs.Value) (quickjs.Value, err
 	return quickjs.NewBoolean(wasPending), err
 }
 
-func (i *instance) isAuthenticated([]quickjs.Value) (quickjs.Value, error) {
-	_, exists := i.session.GetClaim(function.AuthenticatedClaim)
-	return quickjs.NewBoolean(exists), nil
+func (i *instance) selectIdentity(arguments []quickjs.Value) (quickjs.Value, error) {
+	promise, identity := i.vm.NewPromise(), quickjs.Null
+	if _, exists := i.session.GetClaim(function.AuthenticatedClaim); exists {
+		identity = arguments[0]
+	}
+	i.vm.Fulfill(promise, identity)
+	return promise.Disown(), nil
 }
 
 func (i *instance) getClaim(arguments []quickjs.Value) (quickjs.Value, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -47,6 +48,8 @@ type run struct {
 	random          *rand.Rand
 	iteratorResult  quickjs.IteratorResult
 	lastScanPromise quickjs.Value // the next scan recycles it
+	lastTableName   quickjs.Value // retained, so that no other string gets its address
+	lastTable       *schema.Table
 	// hostErrors maps each Error that Go made to its cause, which the caller may see.
 	hostErrors   map[quickjs.Value]*function.Error
 	logLineCount int

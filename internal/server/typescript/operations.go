@@ -127,11 +127,18 @@ func (i *instance) readOperation(pending *operation, arguments []quickjs.Value) 
 }
 
 func (i *instance) findTable(name quickjs.Value) (*schema.Table, error) {
+	if i.lastTable != nil && name == i.lastTableName {
+		return i.lastTable, nil
+	}
 	text, err := i.readString(name, "the name of a table")
 	if err != nil {
 		return nil, err
 	}
-	return i.function.program.tables.FindTable(text)
+	if i.lastTable, err = i.function.program.tables.FindTable(text); err == nil {
+		i.vm.Release(i.lastTableName)
+		i.lastTableName = name.Retain()
+	}
+	return i.lastTable, err
 }
 
 // appendAssignedKey appends the primary key fields that assignments sets.

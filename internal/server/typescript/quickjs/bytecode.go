@@ -83,6 +83,7 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 		a.rewriteFunction(correctScopes)
 	}
 	if a.hasOpcode[engine.EOP_define_field] || a.hasOpcode[engine.EOP_copy_data_properties] {
+		a.rewriteFunction(groupCopies)
 		a.rewriteFunction(rewriteLiterals)
 	}
 	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {

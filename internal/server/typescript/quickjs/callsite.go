@@ -18,7 +18,7 @@ func (vm *VM) GetCallSite() CallSite {
 	for address := at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame; address != 0; {
 		frame := at[engine.TJSStackFrame](address)
 		function := fromEngine(frame.Fcur_func)
-		if function.hasClass(engine.EJS_CLASS_BYTECODE_FUNCTION) || function.hasClass(engine.EJS_CLASS_ASYNC_FUNCTION) {
+		if function.isCompiledFunction() {
 			bytecode := at[engine.TJSObject](function.getAddress()).Fu.Fopaque // u.func.function_bytecode
 			*getReferenceCount(bytecode)++
 			return CallSite{bytecode, uint32(frame.Fcur_pc - at[engine.TJSFunctionBytecode](bytecode).Fbyte_code_buf - 1)}

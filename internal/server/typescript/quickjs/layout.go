@@ -39,6 +39,21 @@ func throwFormattedError(tls *libc.TLS, context uintptr, class engine.TJSErrorEn
 //go:linkname createArray modernc.org/libquickjs._js_create_array
 func createArray(tls *libc.TLS, context uintptr, length int32, values uintptr) engine.TJSValue
 
+// allocateArray returns a dense array of undefined values.
+//
+//go:linkname allocateArray modernc.org/libquickjs._js_allocate_fast_array
+func allocateArray(tls *libc.TLS, context uintptr, length int64) engine.TJSValue
+
+// iterateArrayInEngine implements map, filter, forEach, every and some.
+//
+//go:linkname iterateArrayInEngine modernc.org/libquickjs._js_array_every
+func iterateArrayInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
+
+// getElementIfPresent returns 1 if it has stored a reference at result, 0 for a hole and -1 for an exception.
+//
+//go:linkname getElementIfPresent modernc.org/libquickjs._JS_TryGetPropertyInt64
+func getElementIfPresent(tls *libc.TLS, context uintptr, object engine.TJSValue, index int64, result uintptr) int32
+
 // functionStartOffset makes findLineNumber return the position of the function itself.
 const functionStartOffset = 1<<32 - 1
 
@@ -266,6 +281,15 @@ func findOwnProperty(address uintptr, name Atom) (int, engine.TJSShapeProperty) 
 		number = property.F__ccgo0 & (1<<propertyFlagsShift - 1)
 	}
 	return -1, engine.TJSShapeProperty{}
+}
+
+// findOwnGetter returns the address of the getter of an own property, or 0.
+func findOwnGetter(object Value, name Atom) uintptr {
+	index, property := findOwnProperty(object.getShape(), name)
+	if index < 0 || property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_TMASK != engine.MJS_PROP_GETSET {
+		return 0
+	}
+	return *at[uintptr](at[engine.TJSObject](object.getAddress()).Fprop + uintptr(index*valueBytes))
 }
 
 // isEnumerable is false for a deleted property, which has no flags.

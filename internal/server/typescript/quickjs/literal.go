@@ -20,10 +20,14 @@ const (
 	operationDefine
 	// operationSpread takes a target and a source, and returns the target: { ...source }.
 	operationSpread
+	// operationCopyGroup takes a target, a source and the names of a copyGroup, and returns whether it has copied them.
+	operationCopyGroup
 )
 
 // spreadOperand is the operand of copy_data_properties in a literal, where null precedes it and two drops follow.
 const spreadOperand = 2 | 1<<2
+
+const maxSharedPropertyCount = 32
 
 func (i instruction) getAtom() engine.TJSAtom { return binary.NativeEndian.Uint32(i[1:]) }
 
@@ -86,6 +90,8 @@ func findConsumer(code []instruction, labelIndexes map[label]int, index int) int
 // applyLiteralOperation returns a new reference or exceptionMarker.
 func (vm *VM) applyLiteralOperation(operation literalOperation, arguments []Value) Value {
 	switch operation {
+	case operationCopyGroup:
+		return NewBoolean(vm.copyMembers(arguments[0], arguments[1], arguments[2]))
 	case operationCopy:
 		copied := vm.peekMember(arguments[1], vm.findAtom(arguments[2]))
 		if copied == exceptionMarker {
@@ -123,9 +129,7 @@ func (vm *VM) defineMember(target Value, name Atom, member Value) Value {
 	if target.canAppendProperty(name) {
 		vm.appendProperty(target, name, member)
 		// The engine changes an unshared shape in place, and so would build every shape but the last again for the next object.
-		const maxSharedPropertyCount = 32
-		shape := at[engine.TJSShape](target.getShape())
-		if shape.Fis_hashed != 0 && shape.Fprop_count <= maxSharedPropertyCount && vm.snapshot != nil && !vm.hasLargeHeap() {
+		if vm.canRetainShape(target.getShape()) {
 			*getReferenceCount(target.getShape()) = max(2, *getReferenceCount(target.getShape()))
 		}
 		return target
@@ -139,8 +143,18 @@ func (vm *VM) defineMember(target Value, name Atom, member Value) Value {
 	return target
 }
 
+// canRetainShape reports whether the shape at address may get a reference that is never released. The engine then copies it before a change.
+func (vm *VM) canRetainShape(address uintptr) bool {
+	shape := at[engine.TJSShape](address)
+	return shape.Fis_hashed != 0 && shape.Fprop_count <= maxSharedPropertyCount && vm.snapshot != nil && !vm.hasLargeHeap()
+}
+
+func (v Value) isExtensibleObject() bool {
+	return v.hasClass(engine.EJS_CLASS_OBJECT) && at[engine.TJSObject](v.getAddress()).F__ccgo16&objectExtensibleBit != 0
+}
+
 func (v Value) canAppendProperty(name Atom) bool {
-	if !v.hasClass(engine.EJS_CLASS_OBJECT) || at[engine.TJSObject](v.getAddress()).F__ccgo16&objectExtensibleBit == 0 {
+	if !v.isExtensibleObject() {
 		return false
 	}
 	index, _ := findOwnProperty(v.getShape(), name)

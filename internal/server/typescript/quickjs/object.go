@@ -97,6 +97,11 @@ func (v Value) hasClass(class uint16) bool {
 	return v.tag == engine.EJS_TAG_OBJECT && at[engine.TJSObject](v.getAddress()).Fclass_id == class
 }
 
+// isCompiledFunction reports whether v is a function with bytecode, other than a generator.
+func (v Value) isCompiledFunction() bool {
+	return v.hasClass(engine.EJS_CLASS_BYTECODE_FUNCTION) || v.hasClass(engine.EJS_CLASS_ASYNC_FUNCTION)
+}
+
 func (v Value) getShape() uintptr { return at[engine.TJSObject](v.getAddress()).Fshape }
 
 // IsPlainObject reports whether v inherits directly from Object.prototype and has only data properties and lazy

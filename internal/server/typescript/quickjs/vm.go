@@ -66,12 +66,14 @@ type VM struct {
 	smallChargeBytes int
 
 	promiseShape           uintptr
+	speciesGetter          uintptr // the original one of Array
 	hookClassCount         engine.TJSClassID
 	checkUndefinedVariable func(name string) error
 	lazySource             LazySource
 	asyncState
 	moduleSources map[Atom]*moduleSource // by file name
 	hostFunctions []hostFunction
+	copyGroups    copyGroupCache
 	elements      []Value         // scratch for parseStrings
 	layouts       []*objectLayout // scratch for AppendPlainJSON, by depth
 	textChunk     strings.Builder // backs the results of GetString
@@ -138,6 +140,7 @@ func New(limits Limits) (*VM, error) {
 		vm.installHook()
 		vm.installFunctionToString()
 		vm.installContinuations()
+		vm.installArrayMap()
 		vm.installGeneratorMethods()
 		vm.limitNativeClosureDepth()
 		return nil
@@ -195,6 +198,7 @@ func (vm *VM) Run(body func() error) (err error) {
 	copy(vm.arena, vm.snapshot)
 	vm.rejections = vm.rejections[:0]
 	vm.reset()
+	vm.copyGroups.reset()
 	vm.pinner.Pin(vm) // the arena's header points to vm
 	wasPanicOnFault := debug.SetPanicOnFault(true)
 	vm.watchdog.start()

@@ -236,6 +236,7 @@ func TestGarbageIsReclaimedWithinARun(t *testing.T) {
 func TestDeepRecursionThrows(t *testing.T) {
 	for _, statement := range []string{
 		`const dive = () => dive() + 1; dive()`,
+		`const dive = () => [0].map(dive); dive()`,
 		`JSON.parse("[".repeat(1e6))`,
 		`let nested = []; for (let depth = 0; depth < 1e4; depth++) nested = [nested]; JSON.stringify(nested)`,
 	} {

@@ -40,7 +40,8 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   runQuery(functionName: string, args: object): any;
   schedule(time: number, functionName: string, args: object): string;
   cancel(id: string): boolean;
-  isAuthenticated(): boolean;
+  /** Returns a fulfilled promise of `identity`, or of null for an anonymous caller. It does not read `identity.then`. */
+  selectIdentity<Identity>(identity: Identity): Promise<Identity | null>;
   /** Adds the claim to those that the result depends on. */
   getClaim(name: string): JsonValue | undefined;
   /** Milliseconds since the Unix epoch. Top-level code gets fixed values from this and `getRandom`. */

@@ -39,5 +39,5 @@ export function createAuth(host: Host): Auth {
     defineProperty: () => false,
   });
 
-  return { getUserIdentity: async () => (host.isAuthenticated() ? identity : null) };
+  return { getUserIdentity: () => host.selectIdentity(identity) };
 }
