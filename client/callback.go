@@ -148,7 +148,8 @@ func (s *Subscription) deliverNext(now int64) {
 	case !s.isLeased:
 	case s.isStaleAt(now) && s.isReportedCurrent():
 		s.deliverUpdate(s.newStaleUpdate())
-	case !s.isStaleAt(now) && !s.isReportedCurrent(): // only a label ends Stale, and the server knows nothing of a lapse
+	case !s.isStaleAt(now) && !s.isReportedCurrent() && !s.awaitsLabel: // only a label ends Stale, and the server knows nothing of a lapse
+		s.awaitsLabel = true
 		s.client.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
 	}
 }

@@ -75,6 +75,7 @@ type Client struct {
 	options         Options
 	servers         *serverList
 	roundTrip       atomic.Int64 // a time.Duration; see recordRoundTrip
+	backoff         dialBackoff
 	lifetime        context.Context
 	cancel          context.CancelFunc
 	actionTransport *http.Transport
@@ -101,6 +102,9 @@ func New(options Options) (*Client, error) {
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, protocol.DefaultMaxStaleness)
 	if options.MaxStaleness < protocol.MinMaxStaleness || options.MaxStaleness > protocol.MaxMaxStaleness {
 		return nil, fmt.Errorf("readset: Options.MaxStaleness must be from %v to %v, got %v", protocol.MinMaxStaleness, protocol.MaxMaxStaleness, options.MaxStaleness)
+	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
 	}
 	servers, err := newServerList(options)
 	if err != nil {

@@ -28,20 +28,16 @@ var errDraining = errors.New("the server asked its clients to move to another")
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.
 type connection struct {
-	client       *Client
-	socket       net.Conn
-	server       server
-	activity     context.Context // of the Client, until Pause or Close
-	lifetime     context.Context
-	cancel       context.CancelFunc
-	unread       []byte          // of dialedSocket.received; only the reader uses it
-	lastPingTime time.Time       // only the reader uses it
-	moveRace     context.Context // ends when the next move may start a race; only the reader uses it
-	raceEnd      <-chan struct{} // of a race for a successor that outlasts the connection, or nil; only the reader uses it
-	// The server last ended a silence during a race at falseAlarmTime, and silenceBackoff delays the next. Only the reader uses them.
-	falseAlarmTime       time.Time
-	silenceBackoff       time.Duration
-	maxTargetDelayMillis atomic.Int64 // of the last move line
+	client               *Client
+	socket               net.Conn
+	server               server
+	activity             context.Context // of the Client, until Pause or Close
+	lifetime             context.Context
+	cancel               context.CancelFunc
+	unread               []byte          // of dialedSocket.received; only the reader uses it
+	lastPingTime         time.Time       // only the reader uses it
+	moveRace             context.Context // ends when the next move may start a race; only the reader uses it
+	maxTargetDelayMillis atomic.Int64    // of the last move line
 	isRefreshing         atomic.Bool
 
 	// Client.mutex guards these fields.

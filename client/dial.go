@@ -3,9 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -24,8 +27,22 @@ type dialedSocket struct {
 	received []byte
 }
 
-func (c *Client) dialServer(ctx context.Context, target server) (*dialedSocket, error) {
-	dialer := ws.Dialer{TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
+var errConnectTimeout = errors.New("no answer to the TCP handshake")
+
+// dialServer sets hasConnected once TCP has connected, and fails with errConnectTimeout if that takes connectTimeout.
+func (c *Client) dialServer(ctx context.Context, target server, connectTimeout time.Duration, hasConnected *atomic.Bool) (*dialedSocket, error) {
+	dialer := ws.Dialer{TLSConfig: c.options.TLSConfig, NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		socket, err := c.options.Dial(ctx, network, address)
+		if deadline, _ := ctx.Deadline(); err != nil && !time.Now().Before(deadline) {
+			return nil, fmt.Errorf("dial %s: %w", address, errConnectTimeout)
+		}
+		if err == nil {
+			hasConnected.Store(true)
+		}
+		return socket, err
+	}}
 	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL(&c.options))
 	if err != nil {
 		return nil, err

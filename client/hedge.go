@@ -3,8 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,15 +28,39 @@ type dialRace struct {
 	// isUrgent means that the client's own server is silent. Otherwise all clients of a server may be dialing at once, and early
 	// hedges would multiply that load.
 	isUrgent bool
+	// isUnhedged means that the race is worth only one dial.
+	isUnhedged bool
 	// acceptsAny makes the first answer win if no acceptable one follows within a step.
 	acceptsAny bool
 	// mayBeBalanced means that the only candidate may be a load balancer, whose next server may answer better.
 	mayBeBalanced bool
-	// timeoutCount is the number of races in a row before this one that reached dialTimeout. The client's path may be congested by
-	// the dials themselves, so each makes the steps four times longer.
-	timeoutCount int
+	// backoff, unless it is nil, makes the race continue the steps of recent ones.
+	backoff *dialBackoff
 	// onLastStep, unless it is nil, is called once no step will dial again.
 	onLastStep func()
+}
+
+// dialBackoff counts the steps of a client's races, until dialTimeout passes without one. Unanswered dials may mean that the
+// client's own link is congested, and would keep it so if each race began with quick steps.
+type dialBackoff struct {
+	mutex        sync.Mutex
+	stepCount    int
+	lastStepTime time.Time
+}
+
+func (b *dialBackoff) getStepCount() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if time.Since(b.lastStepTime) >= dialTimeout {
+		return 0
+	}
+	return b.stepCount
+}
+
+func (b *dialBackoff) setStepCount(stepCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.stepCount, b.lastStepTime = stepCount, time.Now()
 }
 
 // hasUntriedServer reports whether a candidate is worth another dial at once, after dialCount.
@@ -41,8 +68,8 @@ func (r *dialRace) hasUntriedServer(dialCount int) bool {
 	return dialCount == 0 || r.mayBeBalanced && dialCount < quickStepCount
 }
 
-// getStep returns how many dials the step with index starts, and the time until the next.
-func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (dialCount int, delay time.Duration) {
+// getStep returns how many dials the step with index may start, and the time until the next.
+func (r *dialRace) getStep(index int, roundTrip time.Duration) (dialCount int, delay time.Duration) {
 	dialCount, delay = 1, 2*hedgeDelay
 	if r.isUrgent {
 		delay = hedgeDelay
@@ -50,10 +77,18 @@ func (r *dialRace) getStep(index, candidateCount int, roundTrip time.Duration) (
 	if r.isUrgent && r.mayBeBalanced && index < quickStepCount { // a load balancer sends a share of them to the silent server
 		dialCount = index + 1
 	}
-	if candidateCount > 1 && index >= max(candidateCount, quickStepCount) { // more would only queue up at paused servers
-		dialCount = 0
+	delay += 2 * roundTrip
+	for ; index >= quickStepCount && delay < dialTimeout; index-- {
+		delay *= 2
 	}
-	return dialCount, (delay + 2*roundTrip) << (max(0, index+1-quickStepCount) + 2*min(r.timeoutCount, quickStepCount))
+	// TCP repeats the SYNs of two dials in each race often enough to notice the end of an outage within 2 s.
+	return dialCount, min(delay, dialTimeout/2)
+}
+
+// isExhausted reports whether more than dialCount dials would only queue up at paused servers.
+func (r *dialRace) isExhausted(dialCount int) bool {
+	candidateCount := len(r.listCandidates())
+	return r.isUnhedged && dialCount > 0 || candidateCount > 1 && dialCount >= max(candidateCount, quickStepCount)
 }
 
 // measureOwnDelay returns how long a dial now waits for the processors of this process: at its start, after its connect, and after
@@ -71,33 +106,49 @@ type dialOutcome struct {
 
 // runRace returns the winner, or the first error.
 func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSocket, err error) {
-	ctx, cancelDials := context.WithTimeout(ctx, dialTimeout)
+	deadline := time.Now().Add(dialTimeout)
+	ctx, cancelDials := context.WithDeadline(ctx, deadline)
 	defer cancelDials()
 	outcomes, pendingCount, dialCounts := make(chan dialOutcome), 0, map[string]int{}
 	chooseNext := func() server {
 		return slices.MinFunc(race.listCandidates(), func(a, b server) int { return dialCounts[a.name] - dialCounts[b.name] })
 	}
-	dialNext := func() {
+	var hasConnected atomic.Bool // to any server, which shows that the client's path works
+	liveCount := 0               // of the dials, without those that got errConnectTimeout
+	dialNext := func(connectTimeout time.Duration) {
 		target := chooseNext()
 		dialCounts[target.name]++
-		pendingCount++
+		pendingCount, liveCount = pendingCount+1, liveCount+1
 		go func() {
-			dialed, err := c.dialServer(ctx, target)
+			dialed, err := c.dialServer(ctx, target, connectTimeout, &hasConnected)
 			outcomes <- dialOutcome{dialed, err}
 		}()
 	}
 	var fallback *dialedSocket
 	var nextStep <-chan time.Time
-	stepIndex, isExtended := 0, false
+	backoff := cmp.Or(race.backoff, &dialBackoff{})
+	stepIndex, isExtended := backoff.getStepCount(), false
 	startStep := func() {
-		dialCount, delay := race.getStep(stepIndex, len(race.listCandidates()), c.getRoundTrip())
+		dialCount, delay := race.getStep(stepIndex, c.getRoundTrip())
+		// A hedge ends before TCP repeats its SYN often. The first dial stays, in case the path is only slow.
+		connectTimeout := delay + 3*hedgeDelay
+		if pendingCount == 0 {
+			connectTimeout = dialTimeout
+		}
+		if !hasConnected.Load() {
+			dialCount = 1
+		}
+		if race.isExhausted(liveCount) {
+			dialCount = 0
+		}
 		for range dialCount {
-			dialNext()
+			dialNext(connectTimeout)
 		}
 		if dialCount == 0 && race.onLastStep != nil {
 			race.onLastStep()
 		}
 		stepIndex, nextStep = stepIndex+1, time.After(delay)
+		backoff.setStepCount(stepIndex)
 	}
 	for startStep(); winner == nil && pendingCount > 0; {
 		select {
@@ -108,11 +159,15 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 				continue
 			}
 			winner, fallback = fallback, nil
-			if winner == nil {
+			if winner == nil && ctx.Err() == nil && time.Now().Before(deadline) {
 				startStep()
 			}
 		case outcome := <-outcomes:
-			pendingCount--
+			if pendingCount--; errors.Is(outcome.err, errConnectTimeout) {
+				liveCount--
+				err = cmp.Or(err, outcome.err)
+				continue
+			}
 			err = cmp.Or(err, outcome.err)
 			switch {
 			case outcome.err == nil && race.isAcceptable(outcome.dialed):
@@ -123,9 +178,12 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 				outcome.dialed.discard()
 			}
 			if winner == nil && ctx.Err() == nil && race.hasUntriedServer(dialCounts[chooseNext().name]) {
-				dialNext()
+				dialNext(dialTimeout)
 			}
 		}
+	}
+	if ctx.Err() == nil && stepIndex <= quickStepCount { // servers have answered in time
+		backoff.setStepCount(0)
 	}
 	go func() {
 		for range pendingCount {

@@ -21,7 +21,7 @@ func TestClientKeepsAnAvoidedServerWhileTheOthersAreSilent(t *testing.T) {
 	}
 }
 
-func TestClientWhoseRacesTimeOutEndsUpWithOneDialInEach(t *testing.T) {
+func TestClientWhoseRacesTimeOutEndsUpWithTwoDialsInEach(t *testing.T) {
 	urls := listZoneURLs(t)
 	runWithMocks(t, urls, func(m *mockCluster) {
 		countDials := func() (count int) {
@@ -35,7 +35,7 @@ func TestClientWhoseRacesTimeOutEndsUpWithOneDialInEach(t *testing.T) {
 		m.advanceTime(time.Minute)
 		dialCount := countDials()
 		m.advanceTime(10 * dialTimeout)
-		require.LessOrEqual(m.t, countDials()-dialCount, 10)
+		require.LessOrEqual(m.t, countDials()-dialCount, 20)
 		require.Greater(m.t, countDials(), dialCount)
 	})
 }

@@ -34,6 +34,7 @@ type mockCluster struct {
 	mutex       sync.Mutex             // the test holds it, except in advanceTime
 	servers     map[string]*mockServer // by URL
 	roundTrip   time.Duration
+	wrapSocket  func(net.Conn) net.Conn // unless it is nil, wraps the client's end of each socket
 	currentURL  string
 	disconnects []error
 }
@@ -127,6 +128,9 @@ func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, erro
 	remote = serializedSocket{remote, make(chan struct{}, 1)}
 	server.sockets[remote] = true
 	go m.serve(server, remote)
+	if m.wrapSocket != nil {
+		local = m.wrapSocket(local)
+	}
 	return local, nil
 }
 

@@ -34,7 +34,7 @@ func (c *connection) scheduleFailback() {
 	}
 	c.failbackTimer = time.AfterFunc(maxFailbackDelay-rand.N(maxFailbackDelay*6/7), func() {
 		if first := c.client.servers.getFirst(); first.name != c.server.name {
-			c.tryMove(dialRace{isAcceptable: hasRoom}, []server{first}, ErrFailback, hedgeDelay)
+			c.tryMove(dialRace{isAcceptable: hasRoom, isUnhedged: true}, []server{first}, ErrFailback, hedgeDelay)
 		}
 		c.client.mutex.Lock()
 		c.failbackTimer = nil

@@ -29,7 +29,6 @@ func (c *Client) maintainConnection() {
 	var last server // of the last connection or attempt
 	var successor *dialedSocket
 	var targetURLs []string
-	var timeoutCount int
 	for failureCount := 0; c.lifetime.Err() == nil; failureCount++ {
 		ctx := c.waitForActivity()
 		race := dialRace{
@@ -38,21 +37,19 @@ func (c *Client) maintainConnection() {
 				return !c.servers.adoptURLs(dialed.server, dialed.hello.ServerURLs) && !dialed.hello.IsAvoided
 			},
 			acceptsAny:    true,
-			timeoutCount:  timeoutCount,
+			backoff:       &c.backoff,
 			mayBeBalanced: c.servers.hasSingleURL() && failureCount <= 1, // later attempts would only add to an outage
 		}
 		dialTime := time.Now()
 		dialed, token, err := c.prepareConnection(ctx, successor, race)
-		if timeoutCount++; err == nil || time.Since(dialTime) < dialTimeout {
-			timeoutCount = 0
-		}
+		hasTimedOut := err != nil && time.Since(dialTime) >= dialTimeout
 		successor = nil
 		reported := race.listCandidates()[0]
-		var closed *connection
 		if err == nil {
 			startTime := time.Now()
-			closed = c.runConnection(ctx, dialed, token)
+			closed := c.runConnection(ctx, dialed, token)
 			last, reported, targetURLs, err = dialed.server, dialed.server, closed.targetURLs, closed.closeCause
+			successor = closed.successor
 			if time.Since(startTime) >= maxBackoff {
 				failureCount = 0
 			}
@@ -66,10 +63,7 @@ func (c *Client) maintainConnection() {
 			c.mutex.Unlock()
 			c.reportConnectionChange(reported.url, err)
 		}
-		if closed != nil {
-			successor = closed.waitForSuccessor()
-		}
-		if successor == nil {
+		if successor == nil && !hasTimedOut {
 			select {
 			case <-time.After(getBackoff(failureCount)):
 			case <-ctx.Done():
@@ -77,7 +71,8 @@ func (c *Client) maintainConnection() {
 		}
 		if ctx.Err() != nil { // the next attempt is like the first
 			successor.discard()
-			last, successor, targetURLs, failureCount, timeoutCount = server{}, nil, nil, -1, 0
+			last, successor, targetURLs, failureCount = server{}, nil, nil, -1
+			c.backoff.setStepCount(0)
 		}
 	}
 	successor.discard()
@@ -114,17 +109,6 @@ func (c *Client) prepareConnection(ctx context.Context, successor *dialedSocket,
 	}
 	dialed, err = c.runRace(ctx, race)
 	return dialed, token, err
-}
-
-// waitForSuccessor returns nil if a closed connection has none. Its dials may be waiting in the queue of a busy server, and new
-// ones would start at the end of that queue.
-func (c *connection) waitForSuccessor() *dialedSocket {
-	if c.raceEnd != nil {
-		<-c.raceEnd
-	}
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	return c.successor
 }
 
 // runConnection serves one connection, and returns it once it is closed.

@@ -33,65 +33,67 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	if time.Since(c.lastPingTime) >= 5*maxStaleness && c.hasLapsed() {
 		c.sendPing()
 	}
-	// After a stall of this process, the timeout may precede the notice of waiting bytes, which the second read finds.
-	if !isSilentFor(maxStaleness/2) || !isSilentFor(time.Millisecond) {
+	startTime := time.Now()
+	if !isSilentFor(maxStaleness / 2) {
 		return count, err
+	}
+	// A late timeout shows that this process or its machine has stalled, and so may bytes that are on their way.
+	if stallTime := time.Since(startTime) - maxStaleness/2; !isSilentFor(min(stallTime, maxStaleness/2) + time.Millisecond) {
+		return count, err
+	}
+	race, roundTrip := c.newSilenceRace(), c.client.getRoundTrip()
+	if stepCount := race.backoff.getStepCount(); stepCount > 0 { // pings add to a congestion too
+		if _, delay := race.getStep(stepCount, roundTrip); !isSilentFor(min(delay, maxStaleness)) {
+			return count, err
+		}
 	}
 	c.sendPing()
 	// A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy path, most
 	// silences end before then.
-	pingTimeout := hedgeDelay + repairRoundTripCount*c.client.getRoundTrip()
-	raceTime, pingTime := min(pingTimeout, 3*hedgeDelay), time.Now()
-	if pingTime.Sub(c.falseAlarmTime) >= dialTimeout {
-		c.silenceBackoff = 0
-	}
-	if delay := pingTimeout - raceTime + c.silenceBackoff; delay > 0 && !isSilentFor(delay) {
+	pingTimeout := hedgeDelay + repairRoundTripCount*roundTrip
+	raceTime := min(pingTimeout, 3*hedgeDelay)
+	if delay := pingTimeout - raceTime; delay > 0 && !isSilentFor(delay) {
 		return count, err
 	}
-	silence, endSilence := context.WithCancel(c.activity)
-	isPingOverdue, raceEnd := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(raceEnd)
-		defer endSilence()
-		c.leaveSilentServer(silence, isPingOverdue)
-	}()
-	if isSilentFor(raceTime) {
-		if close(isPingOverdue); isSilentFor(maxStaleness - c.silenceBackoff) {
-			c.raceEnd = raceEnd
-			return 0, errSilent
-		}
-	}
-	// The cause may be a busy proxy or network, which the dials of its clients would keep busy.
-	c.falseAlarmTime, c.silenceBackoff = time.Now(), min(2*time.Since(pingTime), maxStaleness)
-	c.client.mutex.Lock() // no successor is adopted after this
+	silence, endSilence := context.WithCancel(c.lifetime)
+	go c.leaveSilentServer(silence, race, time.Now().Add(raceTime))
+	_ = c.socket.SetReadDeadline(time.Time{})
+	count, err = c.socket.Read(buffer)
+	c.client.mutex.Lock() // the connection is not replaced after this
 	defer c.client.mutex.Unlock()
 	endSilence()
 	return count, err
 }
 
-// leaveSilentServer replaces the connection, unless silence ends first.
-func (c *connection) leaveSilentServer(silence context.Context, isPingOverdue <-chan struct{}) {
-	client := c.client
-	successor, err := client.runRace(silence, dialRace{
-		listCandidates: func() []server { return client.servers.listCandidates(c.server, nil, 0) },
+func (c *connection) newSilenceRace() dialRace {
+	servers := c.client.servers
+	return dialRace{
+		listCandidates: func() []server { return servers.listCandidates(c.server, nil, 0) },
 		isAcceptable:   func(dialed *dialedSocket) bool { return !dialed.hello.IsAvoided },
 		acceptsAny:     true,
 		isUrgent:       true,
-		mayBeBalanced:  client.servers.hasSingleURL(),
-	})
+		mayBeBalanced:  servers.hasSingleURL(),
+		backoff:        &c.client.backoff,
+	}
+}
+
+// leaveSilentServer ends the connection after race, unless silence ends first. It moves to the winner from pingDeadline on.
+func (c *connection) leaveSilentServer(silence context.Context, race dialRace, pingDeadline time.Time) {
+	successor, err := c.client.runRace(silence, race)
 	if err != nil {
-		return
+		pingDeadline = pingDeadline.Add(c.client.options.MaxStaleness)
 	}
 	select {
-	case <-isPingOverdue:
+	case <-time.After(time.Until(pingDeadline)):
 	case <-silence.Done():
 	}
 	c.adoptSuccessor(silence, successor, errSilent, 0)
 }
 
 // recordRoundTrip smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter.
+// On a congested link they lengthen all timeouts.
 func (c *Client) recordRoundTrip(sample time.Duration, isFirst bool) {
-	sample = min(sample, 2*hedgeDelay)
+	sample = min(sample, c.options.MaxStaleness/2)
 	if previous := time.Duration(c.roundTrip.Load()); !isFirst {
 		sample = previous + (sample-previous)/4
 	}
@@ -99,7 +101,7 @@ func (c *Client) recordRoundTrip(sample time.Duration, isFirst bool) {
 }
 
 func (c *Client) getRoundTrip() time.Duration {
-	return min(time.Duration(c.roundTrip.Load()), hedgeDelay)
+	return time.Duration(c.roundTrip.Load())
 }
 
 // sendPing sends a ping that is no part of the lease. Only the reader calls it.

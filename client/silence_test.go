@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -129,7 +132,7 @@ func TestClientStaysIfItsServerAnswersFirst(t *testing.T) {
 	}
 }
 
-func TestDialsOfASilenceOutlastItsConnection(t *testing.T) {
+func TestDialsOfASilenceWaitForABusyServer(t *testing.T) {
 	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs[:2]})
 		m.subscribeWithResult()
@@ -173,10 +176,53 @@ func TestClientDisconnectsIfNoServerAnswers(t *testing.T) {
 		m.connect(Options{URLs: testURLs})
 		m.subscribeWithResult()
 		m.silenceServers(testURLs)
-		m.advanceTime(3 * time.Second)
+		m.advanceTime(dialTimeout + time.Second - time.Millisecond)
 		require.Empty(m.t, m.disconnects)
 		m.advanceTime(250 * time.Millisecond)
 		require.Equal(m.t, []error{errSilent}, m.disconnects)
+	})
+}
+
+func TestClientDisconnectsSoonerIfAllDialsFail(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		m.subscribeWithResult()
+		m.silenceServers(testURLs)
+		for _, server := range m.servers {
+			server.isDown = true
+		}
+		m.advanceTime(3 * time.Second)
+		require.Empty(m.t, m.disconnects)
+		m.advanceTime(250 * time.Millisecond)
+		require.Equal(m.t, errSilent, m.disconnects[0])
+	})
+}
+
+// stallingSocket returns from its first read that times out only after stallTime more.
+type stallingSocket struct {
+	net.Conn
+	stallTime time.Duration
+}
+
+func (s *stallingSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		time.Sleep(s.stallTime)
+		s.stallTime = 0
+	}
+	return count, err
+}
+
+func TestStallOfTheClientsProcessIsNoSilence(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.wrapSocket = func(socket net.Conn) net.Conn { return &stallingSocket{socket, time.Second} }
+		m.connect(Options{URLs: testURLs})
+		m.silenceServers(testURLs[:1])
+		m.subscribeWithResult()
+		m.advanceTime(2900 * time.Millisecond)
+		require.Zero(m.t, m.servers[testURLs[1]].dialCount)
+		m.advanceTime(400 * time.Millisecond)
+		require.Equal(m.t, testURLs[1], m.currentURL)
 	})
 }
 

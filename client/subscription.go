@@ -70,6 +70,7 @@ type Subscription struct {
 	handledTimestamp uint64 // the newest label for which onUpdate has returned
 	value            []byte
 	isLeased         bool // the server has sent a label on this connection, and no stale notice or error since
+	awaitsLabel      bool // an advance line after a lapse is unanswered
 	isSent           bool // the current connection knows the subscription
 	isEnded          bool
 	failureCount     int
@@ -221,7 +222,7 @@ func (s *Subscription) handleResponse(response *protocol.Response) error {
 	if kind == 0 {
 		return nil
 	}
-	s.isLeased = kind.hasLabel()
+	s.isLeased, s.awaitsLabel = kind.hasLabel(), false
 	s.queueUpdate(Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}, previousExpiry)
 	if response.IsStale {
 		s.markStale()

@@ -50,8 +50,12 @@ func TestDialStepsMatchTheVectors(t *testing.T) {
 		Steps                       [][2]int
 	}](t, "dials") {
 		race := dialRace{isUrgent: vector.IsUrgent, mayBeBalanced: vector.CandidateCount == 1}
+		race.listCandidates = func() []server { return make([]server, vector.CandidateCount) }
 		for index, expected := range vector.Steps {
-			dialCount, delay := race.getStep(index, vector.CandidateCount, time.Duration(vector.RoundTripMs)*time.Millisecond)
+			dialCount, delay := race.getStep(index, time.Duration(vector.RoundTripMs)*time.Millisecond)
+			if race.isExhausted(index) {
+				dialCount = 0
+			}
 			require.Equal(t, expected, [2]int{dialCount, int(delay.Milliseconds())}, "%+v", vector)
 		}
 	}

@@ -53,9 +53,10 @@ func (l *lease) getDuration() time.Duration { return max(l.maxStaleness-l.delay,
 // getMaxLag returns the lag from which a subscription is marked stale, so that it does not end the lease of the others.
 func (l *lease) getMaxLag() time.Duration { return l.getDuration() * 3 / 4 }
 
-// getHeartbeatTime returns when the next heartbeat is due. That is before interval has passed if the lease would end first.
+// getHeartbeatTime returns when the next heartbeat is due. That is before interval has passed if the lease would end first, unless
+// delay is too long for any rate of renewals. They would then only keep a congested link congested.
 func (l *lease) getHeartbeatTime(lastWriteTime, interval time.Duration) time.Duration {
-	if !l.isRequested() || l.completeTime+l.getDuration() <= l.renewalTime {
+	if !l.isRequested() || l.getDuration() > l.maxStaleness-l.delay || l.completeTime+l.getDuration() <= l.renewalTime {
 		return lastWriteTime + interval
 	}
 	return min(lastWriteTime+interval, max(l.completeTime+l.getDuration()*7/8, l.renewalTime+interval/4))

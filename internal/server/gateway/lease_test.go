@@ -58,6 +58,16 @@ func TestStalledSubscriptionDoesNotEndTheLeaseOfOthers(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsComeSoonerOnlyWhileThatCanHoldTheLease(t *testing.T) {
+	const now = time.Minute
+	for delay, expectedInterval := range map[time.Duration]time.Duration{
+		0: defaultTimeouts.Heartbeat, 1200 * time.Millisecond: 700 * time.Millisecond, 1600 * time.Millisecond: defaultTimeouts.Heartbeat,
+	} {
+		l := lease{maxStaleness: protocol.DefaultMaxStaleness, delay: delay, renewalTime: now, completeTime: now}
+		require.Equal(t, now+expectedInterval, l.getHeartbeatTime(now, defaultTimeouts.Heartbeat), "delay is %v", delay)
+	}
+}
+
 func TestLeaseDoesNotPassAnUnsentChange(t *testing.T) {
 	s := &subscription{
 		slot:       slot{latest: &encodedValue{}, latestLabel: 2, sent: &encodedValue{}, sentLabel: 1},
