@@ -475,3 +475,8 @@ Throughout the last 40 s of the run with faults, a few sockets a second moved, e
 Not yet. One run at 9de7c757: claim 53 / 45,613 ms, 625,179 late updates, no refusal and no wrong result. Thirty machines made about 12,000 dials each, for their 10,300 clients. The other three fell into the storm, with 164,000 to 370,000 dials
 and up to 33,000 retransmissions a second. Two of them had lost 3 to 5 cores to their hosts just before. **They now recovered, but only after 40 to 80 s,** when the traffic had stopped. A healthy machine sent 60,000 segments a second, with the tunnel's, and a saturated one 120,000 to 148,000,
 so the links had room for twice the load and not for the dials. The first two races of a client still make 14 dials. The next thing to try is a race that makes one dial unless the client has evidence that its own path works.
+
+## Sixth pass
+
+**Question.** Does the fleet hold on 340,000 sockets, now that a stall of a link no longer starts a [storm of dials](bugs/dials-congest-their-link.md) in the model? Only separate machines have links that saturate.
+It takes the cluster of the last run: 60 stores, 36 servers and 33 generators. Each machine touches its memory before the nodes start, since the first touch is slow there.
