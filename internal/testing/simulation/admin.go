@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/testing/simulation/application"
 	"github.com/readset/readset/internal/testing/simulation/history"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // adminTimeout bounds an operation that may fail because of a fault.
@@ -53,7 +54,7 @@ func (w *world) waitUntilReplicated() {
 		state := w.status.Info.FindStore(replica.StoreId).GetState()
 		return replica.IsLearner || state == wire.StoreRecord_REPLACED || state == wire.StoreRecord_DECOMMISSIONING
 	}
-	w.waitUntil("every region is fully replicated", func() bool {
+	w.waitForSnapshots("every region is fully replicated", func() bool {
 		if !w.refreshStatus() || !w.status.Info.IsFormed || len(w.status.Regions) == 0 || slices.ContainsFunc(w.nodes, isSilent) {
 			return false
 		}
@@ -68,6 +69,33 @@ func (w *world) waitUntilReplicated() {
 		}
 		return slices.Equal(end, kv.MaxKey)
 	})
+}
+
+// waitForSnapshots is waitUntil, but lasts longer while only the scenario's rate limit can be the cause: one node has sent snapshots at
+// nine tenths of that rate for the whole wait, and has sent no more than a copy of each region for each follower.
+func (w *world) waitForSnapshots(description string, condition func() bool) {
+	startTime, sentByteCounts, maxSentBytes := w.Now(), map[string]int{}, 0
+	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
+		for _, message := range packet.Envelope.Messages {
+			for _, chunk := range message.GetPeerBatch().GetSnapshotChunks() {
+				sentByteCounts[packet.From] += len(chunk.Pairs)
+				maxSentBytes = max(maxSentBytes, sentByteCounts[packet.From])
+			}
+		}
+		return network.Verdict{}
+	})()
+	isRateLimited := func() bool {
+		neededBytes, rate := 0, float64(w.config.tuning.SnapshotBytesPerSecond)
+		for _, report := range w.status.GetRegions() {
+			neededBytes += int(report.ByteCount) * (w.config.replicationFactor - 1)
+		}
+		return rate > 0 && float64(maxSentBytes) >= 0.9*rate*(w.Now()-startTime).Seconds() && maxSentBytes <= neededBytes
+	}
+	for ; !condition(); w.sleep(pollInterval) {
+		if w.Now()-startTime > recoveryTimeout && !isRateLimited() {
+			w.fail("liveness: waited %v until %s\n%s", w.Now()-startTime, description, w.describeStatus())
+		}
+	}
 }
 
 // findRegion returns the region that contained key at the last status.
