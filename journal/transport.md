@@ -59,6 +59,13 @@ is not declared dead.
 - Resetting a silent connection would cut off a 32 MiB transaction on a slow link forever, because pings queue behind it.
   A reset therefore spares a connection that has read bytes, or written a full 256 KiB, in the last 800 ms.
 
+## Slow links
+
+A link that delivers 16 KB/s keeps confirming envelopes, so it gets no relay, and its commits wait in its queue. Cut altogether, it costs less (`storage/slow_link_test.go`).
+
+Not built: a relay once the link's round trip exceeds a second while a relayed ping is quick. A connection that is full of an import looks the same. Each change of the path puts its transactions
+in doubt, and the drained link would look healthy again at once, so it needs a hold-down time and a way to tell the two apart. The server's clients move instead.
+
 ## Failover
 
 Three storage processes, four writers that each commit to two regions in a loop, and one feed follower. Each row is six

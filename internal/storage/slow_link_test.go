@@ -1,0 +1,69 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/testing/simulation/network"
+)
+
+// maxMutationOutage is the bound of docs/guarantees.md.
+const maxMutationOutage = 3 * time.Second
+
+// countLateCommits writes 100 rows a second for 5 s, while decide judges the packets between the writer and the rows' leader. It
+// returns how many rows were not committed within maxMutationOutage.
+func countLateCommits(t *testing.T, decide func(packet network.Packet, now time.Duration) network.Verdict) (lateCount int) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.write("v", "a")
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		writer, writerProcess := c.newClient("writer")
+		c.sleep(time.Second)
+		c.network.AddRule(func(packet network.Packet) network.Verdict {
+			if link := [2]string{packet.From, packet.To}; link != [2]string{"writer", getAddress(0)} && link != [2]string{getAddress(0), "writer"} {
+				return network.Verdict{}
+			}
+			return decide(packet, c.host.Now())
+		})
+		for index := range 500 {
+			transaction, deadline := c.newTransaction(strings.Repeat("v", 200), fmt.Sprint("a", index)), c.host.Now()+maxMutationOutage
+			lateCount++
+			writerProcess.Go(func() {
+				for ; c.host.Now() < deadline; host.Sleep(writerProcess, time.Second) {
+					if _, err := writer.Commit(transaction, deadline-c.host.Now()); err == nil {
+						lateCount--
+						return
+					}
+				}
+			})
+			c.sleep(10 * time.Millisecond)
+		}
+		c.sleep(maxMutationOutage + time.Second)
+	})
+	return lateCount
+}
+
+func TestCommitsTakeARelayAroundABrokenLink(t *testing.T) {
+	lateCount := countLateCommits(t, func(network.Packet, time.Duration) network.Verdict { return network.Verdict{IsDropped: true} })
+	require.Zero(t, lateCount)
+}
+
+func TestKnownIssueCommitsTakeNoRelayAroundASlowLink(t *testing.T) {
+	const timePerByte = time.Second / 16_000
+	idleTimes := map[string]time.Duration{} // by sender
+	lateCount := countLateCommits(t, func(packet network.Packet, now time.Duration) network.Verdict {
+		idleTimes[packet.From] = max(idleTimes[packet.From], now) + time.Duration(packet.Envelope.SizeVT())*timePerByte
+		return network.Verdict{Delay: idleTimes[packet.From] - now}
+	})
+	var violation error
+	if lateCount > 0 {
+		violation = fmt.Errorf("%d commits took over %v", lateCount, maxMutationOutage)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
