@@ -34,7 +34,8 @@ type dialRace struct {
 	acceptsAny bool
 	// mayBeBalanced means that the only candidate may be a load balancer, whose next server may answer better.
 	mayBeBalanced bool
-	// backoff, unless it is nil, makes the race continue the steps of recent ones.
+	// backoff is nil while the client has a working connection. Otherwise the race continues the steps of recent ones, and its
+	// hedges have a timeout.
 	backoff *dialBackoff
 	// onLastStep, unless it is nil, is called once no step will dial again.
 	onLastStep func()
@@ -132,7 +133,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 		dialCount, delay := race.getStep(stepIndex, c.getRoundTrip())
 		// A hedge ends before TCP repeats its SYN often. The first dial stays, in case the path is only slow.
 		connectTimeout := delay + 3*hedgeDelay
-		if pendingCount == 0 {
+		if pendingCount == 0 || race.backoff == nil {
 			connectTimeout = dialTimeout
 		}
 		if !hasConnected.Load() {

@@ -9,8 +9,6 @@ import (
 // The clocks of a client and a server may drift apart by one part in driftDivisor.
 const driftDivisor = 1000
 
-const maxRetriedPingID = 3
-
 // expired is below every time of a clock.
 const expired = math.MinInt64
 
@@ -71,7 +69,7 @@ func (l *lease) recordHeartbeat(now int64, heartbeat *protocol.Response) *protoc
 	delay, tolerance, pingAge := max(1, now-l.toClientTime(serverTime)), l.maxStaleness/10, now-l.pingTime
 	l.roundTrip = max(0, now-l.anchorTime-(serverTime-l.anchorServerTime))
 	// A first ping is often slow only because many clients connect at once.
-	mayImprove := l.pingID <= maxRetriedPingID && l.roundTrip > tolerance/10 && pingAge >= int64(l.pingID)*l.maxStaleness
+	mayImprove := l.roundTrip > tolerance/10 && pingAge>>(l.pingID-1) >= l.maxStaleness
 	hasChanged := max(delay-l.reportedDelay, l.reportedDelay-delay) > tolerance
 	if mayImprove || hasChanged && pingAge >= l.maxStaleness/4 || delay > tolerance && pingAge >= 10*l.maxStaleness {
 		return l.newPing(now, delay)

@@ -40,16 +40,15 @@ func (c *Client) maintainConnection() {
 			backoff:       &c.backoff,
 			mayBeBalanced: c.servers.hasSingleURL() && failureCount <= 1, // later attempts would only add to an outage
 		}
-		dialTime := time.Now()
+		backoffStartTime := time.Now() // the time of a lost race counts towards the backoff
 		dialed, token, err := c.prepareConnection(ctx, successor, race)
-		hasTimedOut := err != nil && time.Since(dialTime) >= dialTimeout
 		successor = nil
 		reported := race.listCandidates()[0]
 		if err == nil {
 			startTime := time.Now()
 			closed := c.runConnection(ctx, dialed, token)
 			last, reported, targetURLs, err = dialed.server, dialed.server, closed.targetURLs, closed.closeCause
-			successor = closed.successor
+			successor, backoffStartTime = closed.successor, time.Now()
 			if time.Since(startTime) >= maxBackoff {
 				failureCount = 0
 			}
@@ -63,9 +62,9 @@ func (c *Client) maintainConnection() {
 			c.mutex.Unlock()
 			c.reportConnectionChange(reported.url, err)
 		}
-		if successor == nil && !hasTimedOut {
+		if successor == nil {
 			select {
-			case <-time.After(getBackoff(failureCount)):
+			case <-time.After(getBackoff(failureCount) - time.Since(backoffStartTime)):
 			case <-ctx.Done():
 			}
 		}

@@ -31,26 +31,68 @@ for (const [name, urlCount, silentDialCount, isBrowser] of [
   });
 }
 
-test("a client stays while no server answers, and disconnects after 3.3 s", async () => {
+test("a client stays while no server answers, and disconnects when its race ends", async () => {
   const { simulation, client, counts } = await connectInSimulation(listUrls(3));
   simulation.silentSocketCount = Infinity;
   await simulation.advanceTime(2370);
   simulation.silentSocketCount = 0;
-  await simulation.advanceTime(8030);
+  await simulation.advanceTime(10_430);
   assert.equal(counts.request, 1);
   simulation.silentSocketCount = Infinity;
-  await simulation.advanceTime(3300);
+  await simulation.advanceTime(10_000);
+  assert.equal(client.getConnectionState().status, "connected");
+  await simulation.advanceTime(1100);
   assert.match(String(client.getConnectionState().error), /sent nothing/);
 });
 
-test("the dials of a silence outlast its connection", async () => {
+test("a client whose dials all fail disconnects from a silent server after 3.3 s", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = Infinity;
+  simulation.isOnline = false;
+  await simulation.advanceTime(3100);
+  assert.equal(client.getConnectionState().status, "connected");
+  await simulation.advanceTime(200);
+  assert.notEqual(client.getConnectionState().status, "connected");
+});
+
+test("a stall of the client's process is no silence", async () => {
+  const { simulation } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = 1;
+  simulation.delayAllEvents(1000);
+  await simulation.advanceTime(2900);
+  assert.equal(simulation.dialedUrls.length, 1);
+  await simulation.advanceTime(200);
+  assert.equal(simulation.dialedUrls.length, 2);
+});
+
+for (const urlCount of [1, 36]) {
+  test(`a client with ${urlCount} URLs has at most three dials open from 3 s of silence on`, async () => {
+    const { simulation } = await connectInSimulation(listUrls(urlCount));
+    simulation.silentSocketCount = Infinity;
+    await simulation.advanceTime(3000);
+    for (let elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 100) {
+      assert.ok(simulation.openSocketCount <= 1 + 3, `${simulation.openSocketCount} sockets after ${elapsedMs} ms`);
+      await simulation.advanceTime(100);
+    }
+  });
+}
+
+test("a page with one URL connects if a handshake takes 6 s", async () => {
+  const { simulation, client } = await connectInSimulation(listUrls(1), true);
+  simulation.linkDelayMs = 6000;
+  simulation.disconnectAll();
+  await simulation.advanceTime(25_000);
+  assert.equal(client.getConnectionState().status, "connected");
+});
+
+test("the dials of a silence wait for a busy server", async () => {
   const { simulation, client, counts } = await connectInSimulation(listUrls(2));
   simulation.silentSocketCount = 1;
   simulation.linkDelayMs = 3500;
-  await simulation.advanceTime(3400);
-  assert.match(String(client.getConnectionState().error), /sent nothing/);
+  await simulation.advanceTime(4600);
+  assert.equal(client.getConnectionState().url, listUrls(2)[1]);
   const dialCount = simulation.dialedUrls.length;
-  await simulation.advanceTime(5500);
+  await simulation.advanceTime(4300);
   assert.deepEqual([counts.request, simulation.dialedUrls.length], [2, dialCount]);
 });
 
@@ -67,13 +109,13 @@ test("a silence that ends during its race delays the next race", async () => {
   assert.deepEqual([await endSilenceAfter(2500), await endSilenceAfter(2500)], [dialCount, dialCount]);
 });
 
-test("a client whose races time out ends up with one dial in each, until it has connected", async () => {
+test("a client whose races time out ends up with two dials in each, until it has connected", async () => {
   const { simulation, counts } = await connectInSimulation(listUrls(36));
   simulation.silentSocketCount = Infinity;
   await simulation.advanceTime(60_000);
   const dialCount = simulation.dialedUrls.length;
   await simulation.advanceTime(100_000);
-  assert.ok(simulation.dialedUrls.length - dialCount <= 10, `${simulation.dialedUrls.length - dialCount} dials`);
+  assert.ok(simulation.dialedUrls.length - dialCount <= 20, `${simulation.dialedUrls.length - dialCount} dials`);
   simulation.silentSocketCount = 0;
   await simulation.advanceTime(13_000);
   assert.equal(counts.request, 2);

@@ -1,6 +1,6 @@
 import type { ActionTarget } from "./actions.js";
 import { getBackoffMs, MAX_BACKOFF_MS } from "./backoff.js";
-import { DIAL_TIMEOUT_MS, Dialer } from "./dial.js";
+import { DIAL_TIMEOUT_MS, Dialer, type DialRace } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
 import { Lease, LeaseClock } from "./lease.js";
 import {
@@ -14,7 +14,7 @@ import {
 import type { Server, ServerList } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
 import { fetchToken, getIdentityKey, type GetToken } from "./token.js";
-import { Watchdog, type PendingRace } from "./watchdog.js";
+import { Watchdog } from "./watchdog.js";
 
 /** A client that is not on its first server dials it after a seventh to all of this time, to see if it has room. */
 const MAX_FAILBACK_DELAY_MS = 70_000;
@@ -75,10 +75,6 @@ export class Connection {
   #attempt: Attempt | undefined;
   /** The open socket that ended the last attempt, until the next attempt takes it. */
   #successor: DialedSocket | undefined;
-  /** Outlasts the last attempt. Its dials may wait in the queue of a busy server, and new ones would start at its end. */
-  #pendingRace: PendingRace | undefined;
-  /** The `timeoutCount` of the next race that connects. */
-  #timeoutCount = 0;
   #server: Server;
   /** The server of the last connection, which the next attempt dials last, and the servers that it has named. */
   #previous: { server: Server; targetUrls?: readonly string[] | undefined } | undefined;
@@ -149,7 +145,8 @@ export class Connection {
   /** Ends a backoff, or an attempt that may wait for a network that has gone. */
   retryNow(): void {
     if (this.isConnected) return;
-    this.#failureCount = this.#timeoutCount = 0;
+    this.#failureCount = 0;
+    this.#dialer.resetBackoff();
     this.#scheduleConnect(0);
   }
 
@@ -161,7 +158,8 @@ export class Connection {
   setPaused(isPaused: boolean): void {
     if (isPaused === this.#isPaused) return;
     this.#isPaused = isPaused;
-    this.#failureCount = this.#timeoutCount = 0;
+    this.#failureCount = 0;
+    this.#dialer.resetBackoff();
     this.#previous = undefined;
     this.#reconnect(new Error("the client was paused"), 0);
   }
@@ -180,8 +178,6 @@ export class Connection {
     this.#attempt = undefined;
     attempt?.lifetime.abort();
     attempt?.dialed?.close();
-    this.#pendingRace?.abort();
-    this.#pendingRace = undefined;
     this.#successor?.close();
     this.#successor = undefined;
   }
@@ -203,18 +199,14 @@ export class Connection {
     }
     if (this.#attempt !== attempt) return;
     this.#needsFreshToken = false;
+    const dialedAt = performance.now();
     try {
       this.#listener.handleIdentity(getIdentityKey(attempt.token));
       if (this.#attempt !== attempt) return;
-      const winner = this.#pendingRace ? await this.#pendingRace.winner : this.#successor;
-      if (this.#attempt !== attempt) return;
-      const successor = winner?.isOpen ? winner : undefined;
-      this.#successor = this.#pendingRace = undefined;
-      const timeoutCount = this.#timeoutCount;
-      this.#timeoutCount = 0;
+      const successor = this.#successor?.isOpen ? this.#successor : undefined;
+      this.#successor = undefined;
       const race = {
-        timeoutCount,
-        onTimeout: () => void (this.#timeoutCount = timeoutCount + 1),
+        usesBackoff: true,
         listCandidates: () => this.#listCandidates(),
         isAcceptable: ({ server, hello }: DialedSocket) =>
           !this.#servers.adoptUrls(server, hello.servers) && !hello.avoid,
@@ -225,7 +217,8 @@ export class Connection {
       if (this.#attempt === attempt) this.#useSocket(attempt, dialed);
       else dialed.close();
     } catch (cause) {
-      this.#failOver(attempt, toError(cause));
+      // The time of the race counts towards the backoff.
+      this.#failOver(attempt, toError(cause), dialedAt - performance.now());
     }
   }
 
@@ -236,7 +229,6 @@ export class Connection {
 
   #useSocket(attempt: Attempt, dialed: DialedSocket): void {
     attempt.dialed = dialed;
-    this.#timeoutCount = 0;
     this.#server = dialed.server;
     this.#previous = { server: dialed.server };
     attempt.lease = new Lease(this.#dialer.maxStalenessMs);
@@ -340,7 +332,7 @@ export class Connection {
       sendPing: () => this.send({ type: "ping" }),
       listCandidates: () => this.#servers.listCandidates(this.#server),
       leaveServer: (successor) => this.#reconnect(createSilenceError(), 0, successor),
-      giveUp: (race) => this.#failOver(attempt, createSilenceError(), undefined, race),
+      giveUp: () => this.#failOver(attempt, createSilenceError()),
     });
     this.#listener.handleConnect();
   }
@@ -360,13 +352,9 @@ export class Connection {
     const all = this.#servers.listCandidates(this.#server, targetUrls);
     // A single URL may be a load balancer.
     const candidates = all.filter(({ name }) => all.length === 1 || name !== this.#server.name);
-    await this.#tryMove(
-      attempt,
-      candidates,
-      isBetter,
-      (url) => `moving to ${url}, as ${this.url} has asked`,
-      allowNextRace,
-    );
+    await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`, {
+      onLastStep: allowNextRace,
+    });
     allowNextRace();
   }
 
@@ -383,7 +371,7 @@ export class Connection {
     this.#scheduleFailback(attempt);
     const { first } = this.#servers;
     if (first.name === this.#server.name) return;
-    await this.#tryMove(attempt, [first], hasRoom, (url) => `returning to ${url}`);
+    await this.#tryMove(attempt, [first], hasRoom, (url) => `returning to ${url}`, { isUnhedged: true });
   }
 
   /** Ends the connection once it has another, to the first of `candidates` to answer, if its hello satisfies `isBetter`. */
@@ -392,7 +380,7 @@ export class Connection {
     candidates: readonly Server[],
     isBetter: (dialed: DialedSocket) => boolean,
     formatReason: (url: string) => string,
-    onLastStep?: () => void,
+    options: Pick<DialRace, "onLastStep" | "isUnhedged">,
   ) {
     try {
       if (this.#getToken) await fetchToken(this.#getToken, false, attempt.lifetime.signal);
@@ -400,7 +388,7 @@ export class Connection {
       return; // without a token, the client would lose a working connection
     }
     const mayBeBalanced = this.#servers.hasSingleUrl;
-    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, onLastStep };
+    const race = { listCandidates: () => candidates, isAcceptable: isBetter, mayBeBalanced, ...options };
     const successor = await this.#dialer.runRace(race, attempt.lifetime.signal).catch(() => undefined);
     if (!successor || this.#attempt !== attempt) return successor?.close();
     this.#reconnect(new Error(formatReason(successor.server.url)), 0, successor);
@@ -438,14 +426,13 @@ export class Connection {
     this.#listener.handleDisconnect(new Error("the identity changed"), false);
   }
 
-  #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number, race?: PendingRace): void {
-    if (this.#attempt !== attempt) return race?.abort();
+  #failOver(attempt: Attempt, cause: Error, extraDelayMs?: number): void {
+    if (this.#attempt !== attempt) return;
     const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= MAX_BACKOFF_MS;
     if (isStable) this.#failureCount = 0;
-    const delayMs = getBackoffMs(this.#failureCount++, retryAfterMs);
+    const delayMs = Math.max(0, getBackoffMs(this.#failureCount++, extraDelayMs));
     this.#server = this.#listCandidates()[0]!;
     this.#scheduleConnect(delayMs);
-    this.#pendingRace = race;
     this.#listener.handleDisconnect(cause, true);
   }
 

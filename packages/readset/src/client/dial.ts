@@ -9,6 +9,8 @@ export const DIAL_TIMEOUT_MS = 10_000;
 export const HEDGE_DELAY_MS = 190;
 /** The number of steps of a race after which that time doubles at each. It passes a silent zone. */
 const QUICK_STEP_COUNT = 4;
+/** TCP repeats the SYNs of two dials in each race often enough to notice the end of an outage within 2 s. */
+const MAX_STEP_MS = DIAL_TIMEOUT_MS / 2;
 /**
  * From 16 failed WebSockets in a few minutes, Chromium delays each new one by seconds. So after this many, a page asks
  * over HTTP before it dials, except once per `UNCHECKED_DIAL_INTERVAL_MS`, in case a proxy passes only WebSockets.
@@ -27,20 +29,18 @@ export interface DialRace {
   acceptsAny?: boolean;
   /** The only candidate may be a load balancer, whose next server may answer better. */
   mayBeBalanced?: boolean;
-  /**
-   * The number of races in a row before this one that timed out. The client's path may be congested by the dials
-   * themselves, so each makes the steps four times longer.
-   */
-  timeoutCount?: number;
+  /** No connection works. The race continues the steps of recent ones, and its hedges have a timeout. */
+  usesBackoff?: boolean;
+  /** The race is worth only one dial. */
+  isUnhedged?: boolean;
   /** Called once no step will dial again. */
   onLastStep?: (() => void) | undefined;
-  /** Called if the race reaches `DIAL_TIMEOUT_MS`, before it ends. */
-  onTimeout?: () => void;
 }
 
 /** Opens the WebSockets of one client. */
 export class Dialer {
-  #smoothedRoundTripMs = 0;
+  roundTripMs = 0;
+  #backoff = { stepCount: 0, lastStepAt: 0 };
   readonly #isBrowser = "origin" in globalThis;
   #failedDialCount = 0;
   #lastDialAt = 0;
@@ -49,27 +49,32 @@ export class Dialer {
 
   constructor(readonly maxStalenessMs: number) {}
 
-  get roundTripMs(): number {
-    return Math.min(this.#smoothedRoundTripMs, HEDGE_DELAY_MS);
+  /**
+   * The steps of races with `usesBackoff`, until `DIAL_TIMEOUT_MS` passes without one. Unanswered dials may mean that
+   * the client's own link is congested, and would keep it so if each race began with quick steps.
+   */
+  get recentStepCount(): number {
+    return performance.now() - this.#backoff.lastStepAt < DIAL_TIMEOUT_MS ? this.#backoff.stepCount : 0;
   }
 
-  /** Smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter. */
+  resetBackoff(): void {
+    this.#backoff.stepCount = 0;
+  }
+
+  /**
+   * Smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter. On a
+   * congested link they lengthen all timeouts.
+   */
   recordRoundTrip(sampleMs: number, isFirst: boolean): void {
-    this.#smoothedRoundTripMs +=
-      (Math.min(sampleMs, 2 * HEDGE_DELAY_MS) - this.#smoothedRoundTripMs) / (isFirst ? 1 : 4);
+    this.roundTripMs += (Math.min(sampleMs, this.maxStalenessMs / 2) - this.roundTripMs) / (isFirst ? 1 : 4);
   }
 
-  /** Returns how many dials the step with `index` starts, and the time until the next. */
+  /** Returns how many dials the step with `index` may start, and the time until the next. */
   getStep(index: number, candidateCount: number, isUrgent = false): { dialCount: number; delayMs: number } {
     const delayMs = (isUrgent ? 1 : 2) * HEDGE_DELAY_MS + 2 * this.roundTripMs;
     // A load balancer sends a share of the dials to the silent server.
     const dialCount = isUrgent && candidateCount === 1 && index < QUICK_STEP_COUNT && !this.#isBrowser ? index + 1 : 1;
-    // More dials would only queue up at paused servers.
-    const isExhausted = candidateCount > 1 && index >= Math.max(candidateCount, QUICK_STEP_COUNT);
-    return {
-      dialCount: isExhausted ? 0 : dialCount,
-      delayMs: delayMs * 2 ** Math.max(0, index + 1 - QUICK_STEP_COUNT),
-    };
+    return { dialCount, delayMs: Math.min(delayMs * 2 ** Math.max(0, index + 1 - QUICK_STEP_COUNT), MAX_STEP_MS) };
   }
 
   /** Returns the winner, or rejects with the first error. */
@@ -80,6 +85,10 @@ export class Dialer {
     let fallback: DialedSocket | undefined;
     let firstError: Error | undefined;
     let stepTimer: ReturnType<typeof setTimeout> | undefined;
+    let stepIndex = race.usesBackoff ? this.recentStepCount : 0;
+    /** Of the dials, without the hedges that have timed out. */
+    let liveCount = 0;
+    const deadline = performance.now() + DIAL_TIMEOUT_MS;
     return new Promise((resolve, reject) => {
       throwIfAborted(signal);
       const cancelDial = (dial: AbortController) => pending.delete(dial) && dial.abort();
@@ -92,41 +101,57 @@ export class Dialer {
         if (winner) resolve(winner);
         else reject(firstError ?? new Error(`cannot connect to ${race.listCandidates()[0]!.url}: it sent nothing`));
       };
+      const finishWithAnswer = (winner?: DialedSocket) => {
+        if (race.usesBackoff && stepIndex <= QUICK_STEP_COUNT) this.resetBackoff();
+        finish(winner);
+      };
       const giveUp = () => finish();
-      const dialNext = async () => {
+      const dialNext = async (timeoutMs = DIAL_TIMEOUT_MS, replacesPending = true) => {
         const [server, dial] = [chooseNext(), new AbortController()];
         // A browser starts no handshake with an address while another is in progress.
-        for (const [other, name] of pending) if (this.#isBrowser && name === server.name) cancelDial(other);
+        if (this.#isBrowser && replacesPending) {
+          for (const [other, name] of pending) if (name === server.name) cancelDial(other);
+        }
+        // A hedge ends before TCP repeats its SYN often. The oldest dial stays, in case the path is only slow.
+        const timer = setTimeout(() => {
+          if (!pending.has(dial) || pending.keys().next().value === dial) return;
+          liveCount--;
+          cancelDial(dial);
+        }, timeoutMs);
+        dial.signal.addEventListener("abort", () => clearTimeout(timer));
         pending.set(dial, server.name);
         dialCounts.set(server.name, countDials(server) + 1);
+        liveCount++;
         let dialed: DialedSocket | undefined;
         try {
           dialed = await this.#dial(server, dial.signal);
           throwIfAborted(dial.signal);
-          if (race.isAcceptable(dialed)) return finish(dialed);
+          if (race.isAcceptable(dialed)) return finishWithAnswer(dialed);
           if (race.acceptsAny) fallback ??= dialed;
         } catch (cause) {
           if (pending.has(dial)) firstError ??= toError(cause);
+        } finally {
+          clearTimeout(timer);
         }
         if (dialed !== fallback) dialed?.close();
         if (!pending.delete(dial)) return;
         if (countDials(chooseNext()) < (race.mayBeBalanced ? QUICK_STEP_COUNT : 1)) void dialNext();
-        else if (pending.size === 0) finish();
+        else if (pending.size === 0) finishWithAnswer();
       };
-      const startStep = (index: number) => {
-        if (fallback) return finish();
-        const { dialCount, delayMs } = this.getStep(index, race.listCandidates().length, race.isUrgent);
-        if (dialCount === 0) race.onLastStep?.();
-        const delayFactor = 4 ** Math.min(race.timeoutCount ?? 0, QUICK_STEP_COUNT);
-        stepTimer = setTimeout(() => startStep(index + 1), delayMs * delayFactor);
-        for (let count = 0; count < dialCount; count++) void dialNext();
+      const startStep = () => {
+        if (fallback) return finishWithAnswer();
+        const candidateCount = race.listCandidates().length;
+        const { dialCount, delayMs } = this.getStep(stepIndex++, candidateCount, race.isUrgent);
+        if (race.usesBackoff) this.#backoff = { stepCount: stepIndex, lastStepAt: performance.now() };
+        if (performance.now() + delayMs < deadline) stepTimer = setTimeout(startStep, delayMs);
+        if (isExhausted(liveCount, candidateCount) || (race.isUnhedged && liveCount > 0)) return race.onLastStep?.();
+        for (let count = 0; count < dialCount; count++) {
+          void dialNext(race.usesBackoff ? delayMs + 3 * HEDGE_DELAY_MS : DIAL_TIMEOUT_MS, delayMs < MAX_STEP_MS);
+        }
       };
-      const timeoutTimer = setTimeout(() => {
-        race.onTimeout?.();
-        giveUp();
-      }, DIAL_TIMEOUT_MS);
+      const timeoutTimer = setTimeout(giveUp, DIAL_TIMEOUT_MS);
       signal.addEventListener("abort", giveUp);
-      startStep(0);
+      startStep();
     });
   }
 
@@ -157,4 +182,9 @@ export class Dialer {
       setTimeout(() => globalThis.removeEventListener?.("securitypolicyviolation", handleViolation), HEDGE_DELAY_MS);
     }
   }
+}
+
+/** Reports whether more than `dialCount` dials would only queue up at paused servers. */
+export function isExhausted(dialCount: number, candidateCount: number): boolean {
+  return candidateCount > 1 && dialCount >= Math.max(candidateCount, QUICK_STEP_COUNT);
 }

@@ -4,7 +4,6 @@ const DEFAULT_MAX_STALENESS_MS = 2000;
 const MAX_STALENESS_RANGE_MS = [1000, 3_600_000] as const;
 /** The clocks of a client and a server may drift apart by one part in this many. */
 const DRIFT_DIVISOR = 1000;
-const MAX_RETRIED_PING_ID = 3;
 /** Exceeds the usual difference between the readings of two clocks. */
 const CLOCK_TOLERANCE_MS = 10;
 
@@ -78,9 +77,9 @@ export class Lease {
     const [toleranceMs, pingAgeMs] = [Math.floor(this.maxStalenessMs / 10), nowMs - ping.sentAtMs];
     const hasChanged = Math.abs(delayMs - ping.delayMs) > toleranceMs;
     // A first ping is often slow only because many clients connect at once.
-    const mayImprove = ping.id <= MAX_RETRIED_PING_ID && this.roundTripMs > Math.floor(toleranceMs / 10);
+    const mayImprove = this.roundTripMs > Math.floor(toleranceMs / 10);
     const isDue =
-      (mayImprove && pingAgeMs >= ping.id * this.maxStalenessMs) ||
+      (mayImprove && pingAgeMs >= 2 ** (ping.id - 1) * this.maxStalenessMs) ||
       (hasChanged && pingAgeMs >= Math.floor(this.maxStalenessMs / 4)) ||
       (delayMs > toleranceMs && pingAgeMs >= 10 * this.maxStalenessMs);
     return isDue ? this.createPing(nowMs, delayMs) : undefined;

@@ -1,10 +1,9 @@
-import { DIAL_TIMEOUT_MS, HEDGE_DELAY_MS, type Dialer } from "./dial.js";
+import { HEDGE_DELAY_MS, type Dialer } from "./dial.js";
 import type { Server } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
 
 /** How many round trips TCP may need to repair lost packets, which are no reason to leave a server. */
 const REPAIR_ROUND_TRIP_COUNT = 5;
-const MAX_TIMEOUT_FACTOR = 32;
 
 export interface WatchedConnection {
   readonly heartbeatIntervalMs: number;
@@ -12,14 +11,8 @@ export interface WatchedConnection {
   listCandidates(): readonly Server[];
   /** The connection must use or close `successor`. */
   leaveServer(successor: DialedSocket): void;
-  /** No server has answered yet. The connection must use the winner of `race`, or abort it. */
-  giveUp(race: PendingRace): void;
-}
-
-export interface PendingRace {
-  readonly winner: Promise<DialedSocket | undefined>;
-  /** Also closes the winner. */
-  abort(): void;
+  /** No server has answered. */
+  giveUp(): void;
 }
 
 /**
@@ -29,10 +22,8 @@ export interface PendingRace {
 export class Watchdog {
   #connection: WatchedConnection | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
-  #race: PendingRace | undefined;
-  #pingedAt = 0;
-  /** The server last ended a silence during a race at `endedAt`, and `backoffMs` delays the next. */
-  #falseAlarm: { endedAt: number; backoffMs: number } | undefined;
+  /** Ends the race of the current silence. */
+  #silence: AbortController | undefined;
   /**
    * A browser shows nothing of a message until all of it has arrived, so on a very slow link even one part of a result
    * looks like silence. The factor doubles with each connection that times out, until `recordTimelyRenewal`.
@@ -46,7 +37,7 @@ export class Watchdog {
   }
 
   stop(): void {
-    this.#connection = this.#falseAlarm = undefined;
+    this.#connection = undefined;
     this.#endSilence();
   }
 
@@ -58,16 +49,21 @@ export class Watchdog {
   /** Follows each part of a message. */
   recordMessage(): void {
     const connection = this.#connection;
-    if (this.#race) {
-      // The cause may be a busy proxy or network, which the dials of its clients would keep busy.
-      const endedAt = performance.now();
-      this.#falseAlarm = { endedAt, backoffMs: Math.min(2 * (endedAt - this.#pingedAt), this.dialer.maxStalenessMs) };
-    }
     this.#endSilence();
     if (!connection) return;
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
-    // After a stall of this process, the timer precedes the waiting messages. They precede a second timer.
-    this.#setTimer(timeoutMs, () => this.#setTimer(0, () => this.#handleSilence(connection)));
+    const deadline = performance.now() + timeoutMs;
+    this.#setTimer(timeoutMs, () => {
+      // A late timer shows that this process or its machine has stalled, and so may messages that are on their way.
+      const stallMs = Math.min(performance.now() - deadline, timeoutMs);
+      this.#setTimer(Math.max(0, stallMs) + this.#getBackoffMs(), () => this.#handleSilence(connection));
+    });
+  }
+
+  /** It precedes the ping, which adds to a congestion too. */
+  #getBackoffMs(): number {
+    const { recentStepCount, maxStalenessMs } = this.dialer;
+    return recentStepCount === 0 ? 0 : Math.min(this.dialer.getStep(recentStepCount, 1, true).delayMs, maxStalenessMs);
   }
 
   #handleSilence(connection: WatchedConnection): void {
@@ -76,47 +72,30 @@ export class Watchdog {
     // path, most silences end before then.
     const pingTimeoutMs = HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs;
     const raceMs = Math.min(pingTimeoutMs, 3 * HEDGE_DELAY_MS);
-    this.#pingedAt = performance.now();
-    const alarm = this.#falseAlarm;
-    const backoffMs = alarm && this.#pingedAt - alarm.endedAt < DIAL_TIMEOUT_MS ? alarm.backoffMs : 0;
-    const delayMs = pingTimeoutMs - raceMs + backoffMs;
-    if (delayMs > 0) this.#setTimer(delayMs, () => this.#startRace(connection, raceMs, backoffMs));
-    else this.#startRace(connection, raceMs, 0);
+    this.#setTimer(pingTimeoutMs - raceMs, () => void this.#leaveSilentServer(connection, raceMs));
   }
 
-  #startRace(connection: WatchedConnection, pingTimeLeftMs: number, backoffMs: number): void {
-    const silence = new AbortController();
-    const winner = this.dialer
-      .runRace(
-        {
-          listCandidates: () => connection.listCandidates(),
-          isAcceptable: ({ hello }) => !hello.avoid,
-          acceptsAny: true,
-          isUrgent: true,
-          mayBeBalanced: connection.listCandidates().length === 1,
-        },
-        silence.signal,
-      )
-      .catch(() => undefined);
-    const abort = () => {
-      silence.abort();
-      void winner.then((dialed) => dialed?.close());
+  /** Ends the connection after a race, unless the silence ends first. */
+  async #leaveSilentServer(connection: WatchedConnection, pingTimeLeftMs: number): Promise<void> {
+    const { signal } = (this.#silence = new AbortController());
+    const pingDeadline = performance.now() + pingTimeLeftMs;
+    const race = {
+      listCandidates: () => connection.listCandidates(),
+      isAcceptable: ({ hello }: DialedSocket) => !hello.avoid,
+      acceptsAny: true,
+      isUrgent: true,
+      usesBackoff: true,
+      mayBeBalanced: connection.listCandidates().length === 1,
     };
-    const race = (this.#race = { winner, abort });
-    const handOver = () => {
-      this.#race = undefined;
-      this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
-    };
-    this.#setTimer(pingTimeLeftMs, () => {
-      this.#setTimer(this.#timeoutFactor * this.dialer.maxStalenessMs - backoffMs, () => {
-        handOver();
-        connection.giveUp(race);
-      });
-      void winner.then((successor) => {
-        if (!successor || this.#race !== race) return;
-        handOver();
-        connection.leaveServer(successor);
-      });
+    const successor = await this.dialer.runRace(race, signal).catch(() => undefined);
+    if (signal.aborted) return successor?.close();
+    signal.addEventListener("abort", () => successor?.close());
+    const deadline = pingDeadline + (successor ? 0 : this.#timeoutFactor * this.dialer.maxStalenessMs);
+    this.#setTimer(Math.max(0, deadline - performance.now()), () => {
+      this.#silence = undefined;
+      this.#timeoutFactor *= 2;
+      if (successor) connection.leaveServer(successor);
+      else connection.giveUp();
     });
   }
 
@@ -126,7 +105,7 @@ export class Watchdog {
 
   #endSilence(): void {
     clearTimeout(this.#timer);
-    this.#race?.abort();
-    this.#race = undefined;
+    this.#silence?.abort();
+    this.#silence = undefined;
   }
 }

@@ -107,6 +107,15 @@ export class Simulation {
     this.#timeMs = endMs;
   }
 
+  /** As a stall of the machine does. */
+  delayAllEvents(delayMs: number): void {
+    for (const event of this.#events) event.timeMs += delayMs;
+  }
+
+  get openSocketCount(): number {
+    return this.#disconnects.size;
+  }
+
   /** Runs an event of the server. */
   runAfter(delayMs: number, run: () => void): void {
     this.#schedule({ timeMs: this.#timeMs + delayMs, page: undefined, run });
