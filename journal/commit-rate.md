@@ -30,5 +30,10 @@ The oracle may forget a grant at any time: the transaction then gets a second ti
 
 ## What is left
 
-- The storage client's one mutex. A server carried up to 37,000 commits a second on 4 of its 8 cores. On the server that refused, most waits were behind blocked reservations, which every change of a route wakes.
+- The storage client's one mutex. A server carried up to 37,000 commits a second on 4 of its 8 cores. On the server that refused, most waits were behind blocked reservations, which every change of a route [woke](#wake-ups-at-a-change-of-routes).
 - A server follows an index for good once it has cached or registered one key of it. With subscriptions, the oracle sends the full 50 to 60 bytes.
+
+## Wake-ups at a change of routes
+
+Reservations, reads and requests for stamps now sleep through a change of routes that leaves their leaders alone, as started commits did. A unit test shows that none of the three wakes; no cluster has measured the gain.
+In a profile at 1,250 commits a second and server, planning, answers and requests for values held the mutex for about 20 µs a commit, with cold caches.

@@ -48,6 +48,8 @@ type operation struct {
 	timeout  time.Duration
 	deadline time.Duration
 	now      time.Duration // as of the last wait
+	// isAwaitingAnswers is set during waitForAnswers.
+	isAwaitingAnswers bool
 
 	requests        []*request
 	unansweredCount int
@@ -114,11 +116,11 @@ func (d *dispatcher) wakeOperations() {
 	}
 }
 
-// wakeForRouteChange leaves out the started commits whose leaders are unaffected. They are most of the operations, and each would
-// get a task that waits for the mutex.
+// wakeForRouteChange leaves out the operations that only wait for answers from unaffected leaders. They are nearly all, and each
+// would wait for the mutex.
 func (d *dispatcher) wakeForRouteChange() {
 	for _, waiting := range d.operations {
-		if waiting.started == nil || slices.ContainsFunc(waiting.requests, (*request).isProbablyLost) {
+		if waiting.started == nil && !waiting.isAwaitingAnswers || slices.ContainsFunc(waiting.requests, (*request).isProbablyLost) {
 			waiting.wake()
 		}
 	}
@@ -135,6 +137,13 @@ func (o *operation) waitUntil(wakeTime time.Duration) bool {
 	o.mutex.Lock()
 	o.now = o.host.Now()
 	return true
+}
+
+// waitForAnswers is waitUntil for an operation that has sent all its requests, each with sendToLeader.
+func (o *operation) waitForAnswers(wakeTime time.Duration) bool {
+	o.isAwaitingAnswers = true
+	defer func() { o.isAwaitingAnswers = false }()
+	return o.waitUntil(wakeTime)
 }
 
 // sleepUntil is waitUntil, but does not return early for an answer or a change of routes.

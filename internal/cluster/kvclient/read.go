@@ -65,7 +65,11 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 		if len(r.unsentIndexes) == 0 && len(r.inFlight) == 0 {
 			return r.results, nil
 		}
-		if !r.waitUntil(r.sendReads()) {
+		wakeTime, wait := r.sendReads(), r.waitUntil
+		if len(r.unsentIndexes) == 0 {
+			wait = r.waitForAnswers
+		}
+		if !wait(wakeTime) {
 			return nil, r.newTimeoutError(r.describeDelay())
 		}
 	}

@@ -98,7 +98,7 @@ func (o *operation) awaitReservations() (timestamp kv.Timestamp, _ error) {
 		if o.now >= endTime || !slices.ContainsFunc(o.requests, isAwaited) {
 			return timestamp, nil
 		}
-		if !o.waitUntil(endTime) {
+		if !o.waitForAnswers(endTime) {
 			return 0, o.newTimeoutError("a region did not answer a reservation")
 		}
 	}

@@ -44,7 +44,7 @@ func (s *stampSource) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 		signal.Notify()
 	})
 	for stamp.Timestamp == 0 {
-		if !operation.waitUntil(host.Forever) {
+		if !operation.waitForAnswers(host.Forever) {
 			return kv.Stamp{}, operation.newTimeoutError("the timestamp oracle did not answer")
 		}
 	}
