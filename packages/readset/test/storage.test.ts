@@ -5,8 +5,10 @@ import { createRequestId, createSingleProcessStorage, ReadsetClient, type Mutati
 import { acquireFreeLocks } from "../src/client/locks";
 import { getRequestTimeMs } from "../src/client/protocol";
 import { getQueueName } from "../src/client/record";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { createClient, makeErrorLine, makeReplyLine, startMockServer, type Line } from "./support/mock-server";
 import { ada, listPending, receiveFunctionNames, startDevice, startUsedDevice, storeMutations } from "./support/device";
+import { servePage } from "./support/page";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
@@ -390,17 +392,20 @@ test("a client of format version 1 finds none of the records, whose ids and user
   );
 });
 
-test("known issue, expected to fail: a mutation waits while another page blocks the creation of the database", async (t) => {
-  const { storage, startClient } = await startDevice(t);
-  let finishOpen: (keys: string[]) => void;
-  const opened = new Promise<string[]>((resolve) => (finishOpen = resolve));
-  t.mock.method(storage, "getAllKeys", () => opened);
-  t.after(() => finishOpen([]));
-  const { client, connect } = await startClient();
-  client.mutate("m:a").catch(() => undefined);
-  const { unreadLines } = await connect();
-  await setTimeout(200);
-  assert.throws(() => assert.equal(unreadLines.length, 1));
+test("a page that is cached while it creates the database does not block the next", NEEDS_BROWSER, async (t) => {
+  const [server, pageUrl] = [await startMockServer(t), await servePage(t, "package.ts")];
+  const browser = await launchBrowser({ hasBackForwardCache: true });
+  t.after(() => browser.close());
+  const startMutation = `client = new readset.ReadsetClient({ urls: "${server.url}" }); void client.mutate("m:a");`;
+  const tab = await browser.newPage();
+  await tab.goto(pageUrl);
+  await tab.evaluate(`addEventListener("pagehide", () => { ${startMutation} }); location.href = "/later";`);
+  await tab.waitForURL("**/later");
+  const outcome = await tab.evaluate(`${startMutation} new Promise((resolve) => {
+    client.subscribePendingMutations((pending) => pending.some(({ isStored }) => isStored) && resolve("stored"));
+    client.subscribeConnectionState(({ storageError }) => storageError && resolve(storageError.message));
+  })`);
+  assert.equal(outcome, "stored");
 });
 
 test("a call with the caller's requestId that ends without an answer has an unknown outcome", async (t) => {

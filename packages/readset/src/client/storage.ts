@@ -116,17 +116,26 @@ export class IndexedDbStorage implements MutationStorage {
     return batch.committed;
   }
 
+  #openDatabase(): Promise<IDBPDatabase> {
+    const opened = openDB(this.databaseName, 1, {
+      upgrade: (database) => database.createObjectStore(STORE_NAME),
+      // An open connection blocks the deletion of the database, and every later `open` waits for that.
+      blocking: (_currentVersion, _blockedVersion, event) => {
+        (event.target as IDBDatabase).close();
+        this.#database = undefined;
+      },
+    });
+    // A page that enters the back/forward cache while it creates the database blocks every later `open`. Chromium evicts
+    // it once another page requests this lock. Nothing waits for the lock, and the caller reports a failure.
+    const { locks } = (globalThis.navigator as Partial<Navigator> | undefined) ?? {};
+    locks?.request(`readset/open/${this.databaseName}`, () => opened).catch(() => undefined);
+    return opened;
+  }
+
   /** Opens the database again after a failure, since a browser may close it at any time. */
   async #useDatabase<T>(operation: (database: IDBPDatabase) => Promise<T>): Promise<T> {
     try {
-      this.#database ??= openDB(this.databaseName, 1, {
-        upgrade: (database) => database.createObjectStore(STORE_NAME),
-        // An open connection blocks the deletion of the database, and every later `open` waits for that.
-        blocking: (_currentVersion, _blockedVersion, event) => {
-          (event.target as IDBDatabase).close();
-          this.#database = undefined;
-        },
-      });
+      this.#database ??= this.#openDatabase();
       return await operation(await this.#database);
     } catch (error) {
       this.#database = undefined;
