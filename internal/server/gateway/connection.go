@@ -45,6 +45,7 @@ type connection struct {
 	eventCount     atomic.Int64 // see recordEvent
 	account        account
 	input
+	firstBatchIndex int // socketTable.batchCount when it was added; that table's mutex guards it
 }
 
 // isHandshake recognizes the usual mistakes, which the upgrader would report in plain text.

@@ -15,6 +15,7 @@ type socketTable struct {
 	// waitForEvents is Poller.Wait, which would stop the virtual time of a simulation.
 	waitForEvents func(*poller.Poller, []poller.Event) ([]poller.Event, error)
 	openCount     int
+	batchCount    int // of the calls of waitForEvents whose events have been handled
 	isStopping    bool
 }
 
@@ -60,13 +61,13 @@ func (t *socketTable) addConnection(c *connection) error {
 	if missingCount := descriptor + 1 - len(t.connections); missingCount > 0 {
 		t.connections = append(t.connections, make([]*connection, missingCount)...)
 	}
-	t.connections[descriptor] = c
+	t.connections[descriptor], c.firstBatchIndex = c, t.batchCount
 	t.openCount++
 	return nil
 }
 
 // removeConnection must precede the closing of the socket. An event that was collected before then may
-// reach the descriptor's next connection, which only makes a needless read.
+// reach the descriptor's next connection, in that connection's first batch. Such an event must only cause needless reads.
 func (t *socketTable) removeConnection(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -94,10 +95,13 @@ func (t *socketTable) queueJobs(events []poller.Event) (isFinished bool) {
 		if c := t.connections[event.Descriptor]; c != nil {
 			if event.IsHungUp {
 				c.socket.isHungUp.Store(true)
+			}
+			if event.IsHungUp && c.firstBatchIndex < t.batchCount {
 				c.gateway.recordDeparture(c)
 			}
 			c.requestJob()
 		}
 	}
+	t.batchCount++
 	return t.isFinished()
 }
