@@ -83,6 +83,7 @@ var defaultTimeouts = timeouts{
 var (
 	errDraining     = function.NewError(errorcode.Unavailable, "the server is shutting down")
 	errIsolated     = function.NewError(errorcode.Unavailable, "this server cannot reach storage")
+	errShedding     = function.NewError(errorcode.Unavailable, "this server is late, and is moving its clients to other servers")
 	errNotAccepting = function.NewError(errorcode.Unavailable, "this server cannot run the cluster's current functions")
 )
 

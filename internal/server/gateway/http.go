@@ -168,11 +168,16 @@ func (g *Gateway) CheckReadiness() error {
 }
 
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	err := g.CheckReadiness()
-	if g.isStopping.Load() {
+	var err error
+	switch { // CheckReadiness may wait for storage, so the known causes come first
+	case g.isStopping.Load():
 		err = errDraining
-	} else if err == nil {
-		err = g.config.Authenticator.CheckReady()
+	case g.isIsolated.Load():
+		err = errIsolated
+	case g.plan.Load().IsShedding:
+		err = errShedding
+	default:
+		err = cmp.Or(g.CheckReadiness(), g.config.Authenticator.CheckReady())
 	}
 	if err != nil {
 		WriteError(writer, err, false)

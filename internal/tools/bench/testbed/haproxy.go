@@ -17,9 +17,10 @@ import (
 // socketsPerProxy leaves each process of HAProxy, which needs two descriptors for a socket, room for the dials of a failover.
 const socketsPerProxy = 4000
 
-// haproxyConfig is that of docs/proxies.md, without TLS.
+// haproxyConfig is that of docs/proxies.md, without TLS, and with fewer threads than the default of one for each core, since several
+// processes share the machine. A single thread accepts only about 400 connections a second beside its other work.
 const haproxyConfig = `global
-    nbthread 1
+    nbthread 3
 defaults
     mode http
     timeout connect 1s
@@ -34,6 +35,8 @@ backend servers
     balance %s
     source %s
     option httpchk GET /readyz
+    option allbackups
+    default-server inter 250ms fastinter 50ms fall 2
 `
 
 // StartHAProxy puts the program haproxy in front of the servers until ctx ends, and returns its URL. Enough processes for
@@ -72,7 +75,7 @@ func (c *Cluster) writeHAProxyConfig(index int, address, algorithm string) (conf
 	source[3] = byte(1 + index)
 	config := fmt.Appendf(nil, haproxyConfig, address, algorithm, netip.AddrFrom4(source))
 	for _, server := range c.ListServers() {
-		config = fmt.Appendf(config, "    server %s %s check\n", server, server.GetAddress())
+		config = fmt.Appendf(config, "    server %s %s check\n    server %[1]s-unchecked %[2]s backup\n", server, server.GetAddress())
 	}
 	configFile = c.local.GetPath(fmt.Sprintf("haproxy-%d.cfg", index))
 	return configFile, os.WriteFile(configFile, config, 0o600)
