@@ -52,6 +52,9 @@ const (
 	// maxIsolation is how long a server that reaches no storage node keeps its clients.
 	maxIsolation  = 500 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
+	// linkDelayFactor is how many round trips of a congested link a frontier may lag because of that link: its messages also wait
+	// in the sender's queue, which pings bypass. See journal/slow-servers.md.
+	linkDelayFactor = 4
 )
 
 // fullAllowances selects the records of rate limits that have no effect.
@@ -329,7 +332,7 @@ func (s *Server) measureDelays() gateway.Delays {
 		GetLinkDelay() time.Duration
 	})
 	if isRemote { // so much of a late frontier is due to this server's link, and would not follow its clients
-		delays.Feed = max(delays.Feed, min(delays.Frontier, store.GetLinkDelay()))
+		delays.Feed = max(delays.Feed, min(delays.Frontier, linkDelayFactor*store.GetLinkDelay()))
 	}
 	return gateway.Delays{
 		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, s.pool.GetAdmission().Delay, delays.Resume),

@@ -62,17 +62,20 @@ func (r *registry) countConnections() int {
 	return len(r.connections)
 }
 
-// pickForMove returns up to count random connections that were not picked within moveInterval, and have not left.
+// pickForMove returns up to count random connections that were not picked within moveInterval, and have not left. It prefers those
+// that were not picked within departureTimeout, since the others may have their move line on its way.
 func (r *registry) pickForMove(count int, now time.Duration) (picked []*connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for c := range r.connections {
-		if len(picked) >= count {
-			break
-		}
-		moveTime := c.moveTime.Load()
-		if (moveTime == 0 || now-time.Duration(moveTime) >= moveInterval) && c.moveTime.CompareAndSwap(moveTime, int64(now)) {
-			picked = append(picked, c)
+	for _, minAge := range []time.Duration{departureTimeout, moveInterval} {
+		for c := range r.connections {
+			if len(picked) >= count {
+				return picked
+			}
+			moveTime := c.moveTime.Load()
+			if (moveTime == 0 || now-time.Duration(moveTime) >= minAge) && c.moveTime.CompareAndSwap(moveTime, int64(now)) {
+				picked = append(picked, c)
+			}
 		}
 	}
 	return picked

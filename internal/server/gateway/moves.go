@@ -9,8 +9,12 @@ import (
 	"github.com/readset/readset/internal/server/membership"
 )
 
-// moveInterval bounds how often one client is asked to move.
-const moveInterval = 4 * membership.SampleInterval
+const (
+	// moveInterval bounds how often one client is asked to move. It covers the first step of that client's race.
+	moveInterval = 8 * membership.SampleInterval
+	// departureTimeout is the time after a move line within which a client's disconnection counts as its result.
+	departureTimeout = protocol.DefaultMaxStaleness
+)
 
 // Delays says how far behind a server is.
 type Delays struct {
@@ -43,6 +47,7 @@ func (g *Gateway) monitorDelays() {
 		if g.balancer.URL != "" {
 			g.setServerURLs(membership.ListURLs(append([]membership.Lease{{URL: g.balancer.URL}}, view.Leases...)))
 		}
+		ticker.Reset(membership.SampleInterval) // a sample right after a late one would find no departures yet
 		select {
 		case <-ticker.C:
 		case <-g.closed:
@@ -51,22 +56,31 @@ func (g *Gateway) monitorDelays() {
 	}
 }
 
-// requestMoves writes on the calling goroutine, since the pool may be what is late.
+// requestMoves shares its writes with the pool. Alone it would get a small part of a CPU quota, and the pool alone may be stalled.
 func (g *Gateway) requestMoves(plan membership.Plan) {
 	reason := "late"
 	if plan.MaxTargetDelay == 0 {
 		reason = "load"
 	}
-	for _, c := range g.registry.pickForMove(plan.MoveCount, g.getTime()) {
-		c.sendResponse(&protocol.Response{Type: protocol.TypeMove, ServerURLs: plan.TargetURLs, MaxDelayMillis: plan.MaxTargetDelay.Milliseconds()})
+	picked := g.registry.pickForMove(plan.MoveCount, g.getTime())
+	line := &protocol.Response{Type: protocol.TypeMove, ServerURLs: plan.TargetURLs, MaxDelayMillis: plan.MaxTargetDelay.Milliseconds()}
+	for _, c := range picked {
+		c.mutex.Lock()
+		c.queueResponse(line)
+		c.mutex.Unlock()
+		g.heartbeatFlushes.addConnection(c) // a prompt flush that is already queued may be far behind
 		g.metrics.moveRequests.WithLabelValues(reason).Inc()
+	}
+	for _, c := range slices.Backward(picked) {
+		c.mutex.Lock()
+		c.flushAndUnlock()
 	}
 }
 
 // recordDeparture follows the end of the input of c, and may be repeated. A late server would learn of that too late from the job of c.
 func (g *Gateway) recordDeparture(c *connection) {
 	now, moveTime := g.getTime(), time.Duration(c.moveTime.Swap(math.MaxInt64))
-	if moveTime == 0 || moveTime == math.MaxInt64 || now-moveTime > protocol.DefaultMaxStaleness {
+	if moveTime == 0 || moveTime == math.MaxInt64 || now-moveTime > departureTimeout {
 		return
 	}
 	wasImpaired := g.balancer.IsImpaired(now)

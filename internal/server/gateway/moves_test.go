@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/base/poller"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
@@ -217,4 +218,55 @@ func TestIsolatedServerDrainsNoClientWhileTheyFollowMoves(t *testing.T) {
 	socket.expect(protocol.TypeAuthenticated)
 	s.plan.Store(&membership.Plan{})
 	socket.expect(protocol.TypeDrain)
+}
+
+func TestHangUpOfAnEarlierSocketWithTheSameDescriptorIsNoDeparture(t *testing.T) {
+	batches := make(chan []poller.Event)
+	defer close(batches)
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.sockets.waitForEvents = func(sockets *poller.Poller, events []poller.Event) ([]poller.Event, error) {
+			if batch, isOpen := <-batches; isOpen {
+				return batch, nil
+			}
+			return sockets.Wait(events)
+		}
+	})
+	s.dial()
+	hangUp := []poller.Event{{Descriptor: s.registry.listConnections()[0].socket.descriptor, IsHungUp: true}}
+	batches <- hangUp // its collection began before the dial
+	batches <- nil    // the previous batch has now been handled
+	require.Len(t, s.registry.pickForMove(1, time.Hour), 1)
+	batches <- hangUp
+	batches <- nil
+	require.Empty(t, s.registry.pickForMove(1, 2*time.Hour))
+}
+
+func TestNoClientIsAskedToMoveTwiceBeforeAllHaveBeenAsked(t *testing.T) {
+	const clientCount = 20
+	r := registry{connections: map[*connection]struct{}{}}
+	for range clientCount {
+		r.connections[new(connection)] = struct{}{}
+	}
+	r.pickForMove(clientCount/2, time.Hour)
+	r.pickForMove(clientCount/2, time.Hour+moveInterval)
+	for c := range r.connections {
+		require.NotZero(t, c.moveTime.Load())
+	}
+	require.Len(t, r.pickForMove(clientCount, time.Hour+moveInterval), clientCount/2)
+}
+
+func TestFailingServerFailsItsHealthCheckWithoutWaitingForStorage(t *testing.T) {
+	var checkCount atomic.Int64
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.config.CheckReadiness = func() error { checkCount.Add(1); return nil }
+	})
+	getStatus := func() int { return s.sendHTTP(http.MethodGet, "/readyz", "").status }
+	s.plan.Store(&membership.Plan{IsShedding: true})
+	require.Equal(t, http.StatusServiceUnavailable, getStatus())
+	s.plan.Store(&membership.Plan{Delay: membership.MaxDelay})
+	s.SetIsolated(true)
+	require.Equal(t, http.StatusServiceUnavailable, getStatus())
+	require.Zero(t, checkCount.Load())
+	s.SetIsolated(false)
+	require.Equal(t, http.StatusOK, getStatus(), "a late server whose clients find no better one stays ready")
 }

@@ -85,6 +85,7 @@ type Balancer struct {
 	credit        int
 	departureTime time.Duration // of the last client that left
 	sampleTime    time.Duration
+	lastElapsed   time.Duration // between the last two samples
 	timelyTime    time.Duration // when the delay was last below LateDelay
 	timelyCount   int           // of connections at timelyTime
 	minorityTime  time.Duration // of the first of the current samples in a minority, or 0
@@ -98,8 +99,10 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// A process that lacks CPU misses samples, and must not move clients more slowly for that.
-	elapsed, credit := max(SampleInterval, now-cmp.Or(b.sampleTime, now)), b.credit
-	b.sampleTime, b.credit = now, 0
+	// It gets few rounds of moves, so each counts for more. A single long interval is only a stall.
+	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
+	credit := b.credit * max(1, int(min(elapsed, b.lastElapsed)/SampleInterval))
+	b.sampleTime, b.lastElapsed, b.credit = now, elapsed, 0
 	delay := min(sample.Delay+b.measureMinorityDelay(now, sample.IsInMinority), MaxDelay)
 	// The first late sample may follow a stall that has ended, so it counts as recovering too.
 	b.peakDelay -= elapsed / recoveryFactor

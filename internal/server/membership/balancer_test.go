@@ -207,3 +207,13 @@ func TestKnownIssueStarvedServerMovesItsClientsSlowly(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestDeparturesCountForMoreWhileSamplesAreMissedButNotAfterOneStall(t *testing.T) {
+	for previousInterval, expectedCount := range map[time.Duration]int{SampleInterval: 10 + creditPerDeparture, 4 * SampleInterval: 10 + 4*creditPerDeparture} {
+		b, view, sample := new(Balancer), &View{Leases: []Lease{{}}}, Sample{Delay: time.Second, ConnectionCount: 1000}
+		b.Plan(time.Second-previousInterval, sample, view)
+		b.Plan(time.Second, sample, view)
+		b.RecordDeparture(time.Second)
+		require.Equal(t, expectedCount, b.Plan(time.Second+10*SampleInterval, sample, view).MoveCount)
+	}
+}
