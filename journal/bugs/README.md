@@ -381,6 +381,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A small disk received replicas with under 2 GiB free](small-disk-has-no-reserve.md)
 - [The soak run judged the disk while request records still grew](soak-keeps-request-records.md)
 - [A split at many keys hid commits from an export](split-omits-outcomes.md)
+- [A hang-up of a closed socket kept another client from ever moving](stale-hang-up-pins-a-client.md)
 - [A Go client's stale marks waited for the callbacks of withheld updates](stale-mark-waits-for-withheld-update.md)
 - [Stalled mutations searched the log of writes every 50 ms](stalled-mutations-poll-the-log.md)
 - [A leader that was blocked in a write to Pebble kept its region](stalled-pebble-sync.md)
