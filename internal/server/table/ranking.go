@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
@@ -19,10 +21,10 @@ type ranking struct {
 	lastRank  []byte // of the last row returned
 	endRank   []byte // if not nil, of the last row to return
 
-	matches         []index.Match // the rest of the latest batch
-	prefetchedCount int           // of matches
-	writeCount      int           // of the session, at the latest batch
-	isExhausted     bool          // no match follows matches
+	matches         []index.Match          // the rest of the latest batch
+	prefetchedCount int                    // of matches
+	earlierWrites   *btree.BTreeG[kv.Pair] // a copy of the session's writes at the latest batch, or nil without any
+	isExhausted     bool                   // no match follows matches
 }
 
 func newRanking(ranker index.Ranker, query *Query, expectedCount int) (*ranking, error) {
@@ -74,11 +76,16 @@ func (it *Iterator) appendMatchKey(dst []byte, match index.Match) []byte {
 }
 
 func (it *Iterator) isRewritten(match index.Match) bool {
-	if it.session.usage.writeCount == it.ranking.writeCount {
+	if it.session.writes == nil {
 		return false
 	}
-	_, isWritten := it.session.writes.Get(kv.Pair{Key: it.appendMatchKey(nil, match)})
-	return isWritten
+	key := kv.Pair{Key: it.appendMatchKey(nil, match)}
+	write, isWritten := it.session.writes.Get(key)
+	if !isWritten || it.ranking.earlierWrites == nil {
+		return isWritten
+	}
+	earlier, wasWritten := it.ranking.earlierWrites.Get(key)
+	return !wasWritten || !bytes.Equal(write.Value, earlier.Value)
 }
 
 // fetchMatches doubles the batch when one is used up, since a Ranker may read the earlier matches again.
@@ -91,7 +98,10 @@ func (it *Iterator) fetchMatches() error {
 	if err := r.ranker.FindMatches(indexReader{it.session, it.index}, r.selected, &matches); err != nil {
 		return err
 	}
-	r.matches, r.prefetchedCount, r.writeCount = matches.List(), 0, it.session.usage.writeCount
+	r.matches, r.prefetchedCount = matches.List(), 0
+	if it.session.writes != nil {
+		r.earlierWrites = it.session.writes.Copy() // shares the nodes until they are written
+	}
 	r.isExhausted, it.fetchedCount = len(r.matches) < r.batchSize, it.fetchedCount+len(r.matches)
 	return nil
 }

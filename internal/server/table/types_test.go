@@ -450,3 +450,28 @@ func TestRankedLoopSkipsRowsThatItHasChanged(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestRankedLoopOverItsOwnRowsReadsEachOnce(t *testing.T) {
+	const rowCount = 500
+	f := newOfferFixture(t)
+	session := f.open(function.Mutation)
+	putOffer := func(id int, text string) {
+		require.NoError(t, session.Put(f.offers, offer{id: float64(id), text: text, position: &geo.Point{Latitude: float64(id) / 1000}}.listFields()))
+	}
+	for id := range rowCount {
+		putOffer(id, "open")
+	}
+	iterator, err := session.Scan(&Query{Index: f.offers.Indexes[1], Range: index.Range{Selector: geo.Circle{MaxMeters: math.Inf(1)}}}, LoopBatchSize)
+	require.NoError(t, err)
+	for id := 0; id < rowCount; id++ {
+		row, err := iterator.Next()
+		require.NoError(t, err)
+		require.Equal(t, value.NewNumber(float64(id)), f.decode(row)[0])
+		putOffer(id, "claimed")
+		if id == 10 { // the next row, which the session had written before the batch too, leaves the index
+			id++
+			require.NoError(t, session.Put(f.offers, offer{id: float64(id)}.listFields()))
+		}
+	}
+	require.Less(t, session.usage.readCount, 20*rowCount)
+}
