@@ -235,10 +235,14 @@ A long path and a queue look alike until the window changes. Each design below r
 | Path delay, at half of the capacity | Refusals in 40 s before | After |
 |---|---|---|
 | Up to 120 ms | 0 | 0 |
-| 125, 150, 200, 300, 400 ms | 73,500, 110,818, 157,212, 223,868, 225,688 | 0 |
+| 125, 150, 200, 300 ms | 73,500, 110,818, 157,212, 223,868 | 0 |
+| 400 ms | 225,688 | 293,812 in 44 s |
 | Exponential, with a mean of 160 ms | 222,224 | 0 |
 
-In overload on a path of 150 ms, goodput rose from 50-84% to 91-99%, and on one of 300 ms from 29-41% to 84-91%. The earlier figures are with storage of a constant speed.
+In overload on a path of 150 ms, goodput rose from 50-84% to over 83%, and on one of 300 ms from 29-41% to 73% or more. The earlier figures are with storage of a constant speed.
+
+The target's bound was 600 ms at first, which also carried the path of 400 ms. But 10 of 100 seeds of `storage-overload` then had a stale subscription. Their storage is so slow that the smallest windows queue for 290 ms.
+Taken for the base, that led to a queue of over 500 ms, where commits time out and are sent again, and it grew to 1.5 s. My model has no timeouts. With 350 ms, the longest queue of 42 seeds was 307 to 646 ms.
 
 **Costs.** An overload that storage limits starts with up to 8 s of commits that take 200 ms instead of 120. A target of twice the base made another caller wait 302 ms then, so it is 50 ms less.
 First runs keep the lowest target: their latency includes the server's own processors, and a larger window delayed the mutations beside a mass resume.

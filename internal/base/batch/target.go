@@ -3,9 +3,10 @@ package batch
 import "time"
 
 const (
-	// The bounds of a window's target duration.
+	// The bounds of a window's target duration. With its bursts, a queue of the upper one stays near the 500 ms after which
+	// commits time out. Their retries would lengthen it further.
 	minTargetPeriodCount = 4
-	maxTargetPeriodCount = 24
+	maxTargetPeriodCount = 14
 	// A window with a lasting backlog has the lowest target for the first drainTime of each drainInterval of the wall clock.
 	drainInterval = 6 * time.Second
 	drainTime     = time.Second
