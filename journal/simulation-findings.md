@@ -56,5 +56,5 @@ system could have gone on. The scenario now sends one attempt, which must succee
 ## Three slow disks in turn
 
 In seed 7986 of `minority-faults` at `b6ca7ef`, the reads of each of three nodes stalled in turn, within 5 s, and a first result took 3.4 s. A store sheds its leaderships for 10 s after its disk was slow,
-and no leader hands over to such a store, so the third had no successor. That is now a known issue. Accepting any successor would make leaderships circle while all disks are slow. A fix needs heartbeats
-that tell a disk that is slow now from one that was.
+and no leader hands over to such a store, so the third had no successor. Accepting any successor would make leaderships circle while all disks are slow. Heartbeats now
+[tell a disk that is slow from one that was](bugs/slow-disk-has-no-successor.md).

@@ -202,7 +202,9 @@ func (n *Node) runTicker() error {
 			n.Logger.Error("a region or a read of the disk is blocked; the node is silent until it continues", "region_time", blockedTime, "read_time", readTime)
 		}
 		isDiskSlow, isLagging := n.WAL.Tick(isBlocked), n.Peers.IsLagging()
-		if isShedding := isDiskSlow || isLagging || n.isDraining.Load() || n.Peers.IsUnverifiedCopy(); n.Peers.SetShedding(isShedding) != isShedding {
+		hasOtherCause := isLagging || n.isDraining.Load() || n.Peers.IsUnverifiedCopy()
+		n.Peers.SetRecovering(isDiskSlow && !hasOtherCause && n.WAL.IsRecovering())
+		if isShedding := isDiskSlow || hasOtherCause; n.Peers.SetShedding(isShedding) != isShedding {
 			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")
 			} else if isLagging {

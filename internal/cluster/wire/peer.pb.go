@@ -34,6 +34,7 @@ type PeerBatch struct {
 	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
 	IsHearing         bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
 	IsShedding        bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
+	IsRecovering      bool                   `protobuf:"varint,40,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`                  // the sender is shedding only because its disk was slow earlier
 	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // always true; a batch without it is from a release before clusterversion.Initial, and is ignored
 	CanSplitPrepares  bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // always true; only a process of clusterversion.Initial reads it
 	RaftMessages      []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
@@ -134,6 +135,13 @@ func (x *PeerBatch) GetIsHearing() bool {
 func (x *PeerBatch) GetIsShedding() bool {
 	if x != nil {
 		return x.IsShedding
+	}
+	return false
+}
+
+func (x *PeerBatch) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
 	}
 	return false
 }
@@ -1047,7 +1055,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xb2\b\n" +
+	"data.proto\"\xd7\b\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -1057,7 +1065,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12\x1f\n" +
 	"\vis_shedding\x18\a \x01(\bR\n" +
-	"isShedding\x12.\n" +
+	"isShedding\x12#\n" +
+	"\ris_recovering\x18( \x01(\bR\fisRecovering\x12.\n" +
 	"\x13has_joint_consensus\x18\x14 \x01(\bR\x11hasJointConsensus\x12,\n" +
 	"\x12can_split_prepares\x18\x17 \x01(\bR\x10canSplitPrepares\x129\n" +
 	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12?\n" +

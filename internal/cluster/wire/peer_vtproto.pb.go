@@ -32,6 +32,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.RecipientBootId = m.RecipientBootId
 	r.IsHearing = m.IsHearing
 	r.IsShedding = m.IsShedding
+	r.IsRecovering = m.IsRecovering
 	r.HasJointConsensus = m.HasJointConsensus
 	r.CanSplitPrepares = m.CanSplitPrepares
 	r.NeedsHeartbeats = m.NeedsHeartbeats
@@ -385,6 +386,18 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FragmentAck != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentAck))
@@ -1463,6 +1476,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.FragmentAck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentAck))
 	}
+	if m.IsRecovering {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2462,6 +2478,26 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

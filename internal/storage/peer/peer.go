@@ -30,6 +30,7 @@ type Peer struct {
 	address      atomic.Pointer[string]
 	unheardTicks atomic.Int64 // since a batch that showed the link to work in both directions
 	isShedding   atomic.Bool
+	isRecovering atomic.Bool
 	// clockOffset is its time of day minus host.Host.Now, as of its last batch.
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
@@ -75,6 +76,9 @@ func (p *Peer) IsSuspect() bool { return p.unheardTicks.Load() >= suspectTicks }
 
 // IsShedding reports whether the peer is giving up its leaderships.
 func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
+
+// IsRecovering is the peer's Table.IsRecovering.
+func (p *Peer) IsRecovering() bool { return p.isRecovering.Load() }
 
 // HasVerifiedDisk reports whether, during this boot, the peer reported a position that the local disk includes.
 // Until then the store tells it nothing that it could count as a vote or an acknowledgement.
@@ -132,6 +136,7 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 	}
 	identity.recordHeard(p.heard, batch.Boot)
 	p.isShedding.Store(batch.IsShedding)
+	p.isRecovering.Store(batch.IsRecovering)
 	h.isValid = true
 	return h
 }

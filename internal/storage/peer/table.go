@@ -57,6 +57,7 @@ type Table struct {
 	// isDiskVerified ends the wait at startup, during which the store accepts only headers.
 	isDiskVerified atomic.Bool
 	isShedding     atomic.Bool
+	isRecovering   atomic.Bool
 	// isClusterCopy means that the store and all that verified it started on copies.
 	isClusterCopy atomic.Bool
 
@@ -105,6 +106,12 @@ func (t *Table) SetShedding(isShedding bool) bool { return t.isShedding.Swap(isS
 
 // IsShedding returns the value of SetShedding.
 func (t *Table) IsShedding() bool { return t.isShedding.Load() }
+
+// SetRecovering says whether the local store is shedding only because its disk was slow earlier.
+func (t *Table) SetRecovering(isRecovering bool) { t.isRecovering.Store(isRecovering) }
+
+// IsRecovering returns the value of SetRecovering.
+func (t *Table) IsRecovering() bool { return t.isRecovering.Load() }
 
 // SetClusterInfo supplies the addresses of the stores that have not been heard.
 func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
@@ -362,7 +369,7 @@ func (t *Table) Flush() {
 		for _, batch := range p.outbox {
 			batch.FollowedRegionIds, p.followedRegionIDs = p.followedRegionIDs, nil
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
-			batch.IsOutdated = t.outdatedError != nil
+			batch.IsOutdated, batch.IsRecovering = t.outdatedError != nil, t.IsRecovering()
 			t.writeTimes(p, batch, now)
 			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
 				batch.MovedStores = t.listMovedStores()

@@ -220,9 +220,12 @@ func (r *Replica) findSuccessor(isEligible func(*member) bool) *member {
 			candidates = staying
 		}
 	}
+	healthy := slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return m.peer.IsShedding() })
+	if len(healthy) == 0 && r.Peers.IsShedding() && !r.Peers.IsRecovering() { // between two recovering stores, the leadership would circle
+		healthy = slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return !m.peer.IsRecovering() })
+	}
 	// A leader that has been removed can commit nothing, so a successor that is shedding is better than none.
-	isShedding := func(m *member) bool { return m.peer.IsShedding() }
-	if healthy := slices.DeleteFunc(slices.Clone(candidates), isShedding); len(healthy) > 0 || r.IsMember(r.ID) {
+	if len(healthy) > 0 || r.IsMember(r.ID) {
 		candidates = healthy
 	}
 	// The leader accepts no proposal until its successor has the whole log.

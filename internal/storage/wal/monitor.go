@@ -13,6 +13,8 @@ const (
 	laggingSyncTicks = int(75 * time.Millisecond / peer.TickInterval)
 	laggingRunTicks  = int(time.Second / peer.TickInterval)
 	penaltyTicks     = int(10 * time.Second / peer.TickInterval)
+	// A disk is recovering once recoveryTicks of its penalty have passed.
+	recoveryTicks = int(time.Second / peer.TickInterval)
 )
 
 // monitor counts in ticks, so that a pause of the whole process is not blamed on its disk.
@@ -47,4 +49,12 @@ func (w *Writer) Tick(isBlocked bool) (isSlow bool) {
 		m.penaltyTickCount = penaltyTicks
 	}
 	return m.penaltyTickCount > 0
+}
+
+// IsRecovering reports whether Tick marks the disk as slow only for syncs that ended at least recoveryTicks ago, and the latest was fast.
+func (w *Writer) IsRecovering() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	m := &w.monitor
+	return m.penaltyTickCount > 0 && m.penaltyTickCount <= penaltyTicks-recoveryTicks && m.laggingTickCount == 0
 }
