@@ -30,7 +30,7 @@ const (
 	// parameters dryRun=true and allowUnreadableRows=true.
 	DeployGoPath = DeployPath + "/go"
 	// DeployTimestampPath answers a GET with a fresh timestamp. The command must fix its start before it sends the
-	// bundle, which a paused server may read much later.
+	// bundle, which a paused server may read much later. With known=true, it answers at once with the newest that the server knows.
 	DeployTimestampPath = DeployPath + "/timestamp"
 )
 
@@ -41,7 +41,11 @@ type DeployEvent struct {
 	Error   *protocol.Error `json:"error,omitempty"`
 }
 
-func (s *Server) serveDeployTimestamp(writer http.ResponseWriter, _ *http.Request) {
+func (s *Server) serveDeployTimestamp(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Query().Get("known") == "true" {
+		gateway.WriteJSON(writer, s.config.Store.GetNewestStamp().Timestamp)
+		return
+	}
 	at, err := s.config.Store.GetFreshStamp(catalog.MaxOutage)
 	if err != nil {
 		gateway.WriteError(writer, function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err), true)

@@ -193,6 +193,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A batch committed after its import had ended](interrupted-import-commits-later.md)
 - [A time with the offset +24:00 was stored](invalid-time-offset-breaks-queries.md)
 - [The clients of an isolated zone moved late, beside the backlog of the outage](isolated-zone-moves-late.md)
+- [A deploy that started during an outage was refused as older than the previous one](outage-backdates-deploy.md)
 - [A slow disk kept its leaderships after those of its peers had been slow](slow-disk-has-no-successor.md)
 - [A stalled Go client skipped the `Stale` update before a late value](stalled-client-skips-stale.md)
 - [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)

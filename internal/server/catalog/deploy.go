@@ -53,7 +53,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return Deployment{}, function.NewError(errorcode.LimitExceeded,
 			"the bundle of %d bytes exceeds the limit of %d", len(bundle), MaxBundleBytes)
 	}
-	startTime := time.Now()
+	knownTimestamp, startTime := c.Store.GetNewestStamp().Timestamp, time.Now()
 	code, err := c.LoadBundle(bundle)
 	needsPreload := time.Since(startTime) > maxLoadPause
 	if err != nil {
@@ -81,7 +81,8 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return c.completeRelease(next, current, definition, next.Go.Tables)
 	}
 	started := &rollout{
-		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
+		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, plan: plan,
+		localStartTime: startTime, knownTimestamp: knownTimestamp,
 	}
 	if c.MayReadIndex != nil {
 		started.mayReadIndex = func(name string) bool { return c.MayReadIndex(bundle, name) }

@@ -95,7 +95,7 @@ func (c *Catalog) canAdvance(stored *record) bool {
 // DeployGoVersion is Deploy for the Go app of a waiting server. name is a full version, or its part before a "+".
 // Deploying the active version only cancels a deploy in progress.
 func (c *Catalog) DeployGoVersion(ctx context.Context, name string, options DeployOptions) (Deployment, error) {
-	started := &rollout{Catalog: c, DeployOptions: options, localStartTime: time.Now()}
+	started := &rollout{Catalog: c, DeployOptions: options, knownTimestamp: c.Store.GetNewestStamp().Timestamp, localStartTime: time.Now()}
 	started.plan = func(base *program, at kv.Stamp) (release, error) {
 		version, err := c.resolveGoVersion(name, base.record, at)
 		if err != nil {

@@ -20,27 +20,37 @@ type deployOrder struct {
 var errReplacedDeploy = function.NewError(errorcode.Conflict, "a later deploy replaced this one")
 
 const (
-	// ignoredDelay is not subtracted from a timestamp, because timestamps may advance more slowly than clocks, and
+	// IgnoredDelay is not subtracted from a timestamp, because timestamps may advance more slowly than clocks, and
 	// consecutive deploys must keep their order.
-	ignoredDelay = time.Second
+	IgnoredDelay = time.Second
 	// maxFetchCount bounds the requests of EstimateStartTime on a path that is always slow.
 	maxFetchCount = 3
 )
 
-// EstimateStartTime returns the timestamp of localStartTime, or one that is later by up to ignoredDelay or the shortest round trip.
+// EstimateStartTime returns the timestamp of localStartTime, or one that is later by up to IgnoredDelay or the shortest round trip.
 // fetchTimestamp returns a fresh one. A slow call is repeated, since its timestamp may be from any moment of the call.
-func EstimateStartTime(localStartTime time.Time, fetchTimestamp func() (kv.Timestamp, error)) (kv.Timestamp, error) {
+//
+// knownTimestamp was issued before localStartTime, or is 0. Timestamps can stand still during an outage of storage, so the time
+// since the start says nothing while subtracting it leads below knownTimestamp. If they do not catch up, the first fresh one counts.
+func EstimateStartTime(localStartTime time.Time, knownTimestamp kv.Timestamp, fetchTimestamp func() (kv.Timestamp, error)) (kv.Timestamp, error) {
 	estimate := kv.Timestamp(math.MaxUint64)
-	for range maxFetchCount {
+	for fetchNumber := 1; fetchNumber <= maxFetchCount; fetchNumber++ {
 		requestTime := time.Now()
 		fresh, err := fetchTimestamp()
 		if err != nil {
 			return 0, err
 		}
 		roundTripTime := time.Since(requestTime)
-		delay := requestTime.Sub(localStartTime) + min(0, roundTripTime-ignoredDelay)
-		if estimate = min(estimate, fresh-min(fresh-1, uint64(max(0, delay).Microseconds()))); roundTripTime <= ignoredDelay {
-			break
+		delay := requestTime.Sub(localStartTime) + min(0, roundTripTime-IgnoredDelay)
+		switch candidate := kv.SubtractDuration(fresh, max(0, delay)); {
+		case candidate <= knownTimestamp:
+			if estimate = min(estimate, fresh); fetchNumber < maxFetchCount {
+				time.Sleep(IgnoredDelay)
+			}
+		case roundTripTime <= IgnoredDelay: // a lower estimate than this bound is from timestamps that had not caught up
+			return max(min(estimate, candidate), kv.SubtractDuration(candidate, IgnoredDelay)), nil
+		default:
+			estimate = min(estimate, candidate)
 		}
 	}
 	return estimate, nil
@@ -49,7 +59,7 @@ func EstimateStartTime(localStartTime time.Time, fetchTimestamp func() (kv.Times
 // setStartTime replaces a StartTime that is missing, or later than the fresh stamp at.
 func (r *rollout) setStartTime(at kv.Stamp) (err error) {
 	if r.StartTime == 0 || r.StartTime > at.Timestamp {
-		r.StartTime, err = EstimateStartTime(r.localStartTime, func() (kv.Timestamp, error) {
+		r.StartTime, err = EstimateStartTime(r.localStartTime, r.knownTimestamp, func() (kv.Timestamp, error) {
 			fresh, err := r.Store.GetFreshStamp(storageTimeout)
 			return fresh.Timestamp, err
 		})

@@ -140,7 +140,7 @@ func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				startTime, fetchCount := time.Now(), 0
-				estimate, err := catalog.EstimateStartTime(startTime, func() (kv.Timestamp, error) {
+				estimate, err := catalog.EstimateStartTime(startTime, kv.Timestamp(startTime.UnixMicro())-1, func() (kv.Timestamp, error) {
 					if fetchCount++; fetchCount <= test.slowCount {
 						time.Sleep(test.requestDelay)
 						defer time.Sleep(test.replyDelay)
@@ -149,6 +149,37 @@ func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {
 				})
 				require.NoError(t, err)
 				require.WithinRange(t, time.UnixMicro(int64(estimate)), startTime, startTime.Add(test.maxLateness))
+			})
+		})
+	}
+}
+
+// The first timestamps after an outage are from the ceiling that the oracle had before it.
+func TestStartTimeDuringAnOutageFollowsTheKnownTimestamp(t *testing.T) {
+	const startDelay, outageDuration = 5 * time.Second, 20 * time.Second
+	for name, test := range map[string]struct {
+		getOffset                      func(elapsed time.Duration) time.Duration // of a timestamp from the start of the outage
+		minStartOffset, maxStartOffset time.Duration
+	}{
+		"timestamps catch up": {func(elapsed time.Duration) time.Duration {
+			if elapsed < outageDuration+100*time.Millisecond {
+				return time.Millisecond
+			}
+			return elapsed
+		}, startDelay, startDelay + time.Second},
+		"timestamps omit the outage": {func(elapsed time.Duration) time.Duration { return elapsed - outageDuration + time.Millisecond }, time.Millisecond, time.Millisecond},
+		"timestamps stand still":     {func(time.Duration) time.Duration { return time.Millisecond }, time.Millisecond, time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				outageTime := time.Now()
+				time.Sleep(startDelay)
+				estimate, err := catalog.EstimateStartTime(time.Now(), kv.Timestamp(outageTime.UnixMicro()), func() (kv.Timestamp, error) {
+					time.Sleep(time.Until(outageTime.Add(outageDuration)))
+					return kv.Timestamp(outageTime.Add(test.getOffset(time.Since(outageTime))).UnixMicro()), nil
+				})
+				require.NoError(t, err)
+				require.WithinRange(t, time.UnixMicro(int64(estimate)), outageTime.Add(test.minStartOffset), outageTime.Add(test.maxStartOffset))
 			})
 		})
 	}

@@ -37,6 +37,7 @@ type rollout struct {
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
 	needsPreload   bool
 	localStartTime time.Time
+	knownTimestamp kv.Timestamp // the newest at localStartTime
 
 	releaseID        uint64 // 0 until the release is the target or active
 	planned          release

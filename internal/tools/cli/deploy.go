@@ -75,16 +75,30 @@ func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
 		"allow the app to remove functions, recurring jobs, tables, fields and indexes, to add or shorten a lifetime, and to refuse calls that the current version accepts")
 }
 
-func fetchTimestamp(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
-	body, err := target.sendRequest(ctx, http.MethodGet, server.DeployTimestampPath, nil)
+func fetchTimestamp(ctx context.Context, target *serverTarget, path string) (timestamp kv.Timestamp, err error) {
+	body, err := target.sendRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return 0, describeFailure(err)
 	}
 	defer body.Close()
-	if err := json.NewDecoder(body).Decode(&fresh); err != nil {
+	if err := json.NewDecoder(body).Decode(&timestamp); err != nil {
 		return 0, fmt.Errorf("read the start time of the deploy: %w", err)
 	}
-	return fresh, nil
+	return timestamp, nil
+}
+
+func fetchStartTime(ctx context.Context, target *serverTarget) (kv.Timestamp, error) {
+	localStartTime := time.Now()
+	knownTimestamp, err := fetchTimestamp(ctx, target, server.DeployTimestampPath+"?known=true")
+	if err != nil {
+		return 0, err
+	}
+	if time.Since(localStartTime) > catalog.IgnoredDelay { // it may be from after a later deploy
+		knownTimestamp = 0
+	}
+	return catalog.EstimateStartTime(localStartTime, knownTimestamp, func() (kv.Timestamp, error) {
+		return fetchTimestamp(ctx, target, server.DeployTimestampPath)
+	})
 }
 
 // deployApp returns once the app in appDirectory is live, and writes its progress to output.
@@ -113,7 +127,7 @@ func deployGoVersion(ctx context.Context, version string, target *serverTarget, 
 
 // sendDeploy adds the start time to path, which must have parameters.
 func sendDeploy(ctx context.Context, target *serverTarget, path string, bundle []byte, output io.Writer) error {
-	startTime, err := catalog.EstimateStartTime(time.Now(), func() (kv.Timestamp, error) { return fetchTimestamp(ctx, target) })
+	startTime, err := fetchStartTime(ctx, target)
 	if err != nil {
 		return err
 	}
