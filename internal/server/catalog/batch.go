@@ -41,7 +41,7 @@ func (b *rowBatch) run() error {
 	err = attemptPastCache(b.Store, b.current.version, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
 		return b.processRows(snapshot, listed, scanRows)
 	})
-	if err == nil || errors.As(err, new(*table.RowViolation)) || errors.Is(err, kv.ErrCatalogChanged) {
+	if err == nil || errors.As(err, new(*table.RowViolation)) || errors.Is(err, kv.ErrCatalogChanged) || IsOutage(err) {
 		return err
 	}
 	// A conflict is likely, which fewer rows make rarer. The transactor also reserves their keys.

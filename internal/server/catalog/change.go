@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -116,6 +117,8 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		if current.record.isCheckingLegacyRows() {
 			next.Refusal.Reason += legacyRefusalAdvice
 		}
+	case IsOutage(err):
+		return Progress{}, false, c.abandonIfIndexIsLost(ctx, current, err)
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
 	case !c.canActivate(current, at):
@@ -127,6 +130,50 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	}
 	_, err = c.publish(ctx, current, next, nil)
 	return Progress{}, true, err
+}
+
+// checkNewIndexesAvailable reads each region of the indexes that mutations write only for the target of stored. One without a
+// majority blocks the writes to its table.
+func (c *Catalog) checkNewIndexesAvailable(stored *record, at kv.Stamp) error {
+	checkSpan := func(span kv.Span) error {
+		_, err := readFirstPairs(c.Store, at, kv.ReadRange{Span: span, Limit: 1, IgnoresLocks: true})
+		if err == nil {
+			_, err = kv.DivideSpan(c.Store, at, span, math.MaxInt64, storageTimeout)
+		}
+		return err
+	}
+	for _, changed := range listChangedTables(stored.compileSchema()) {
+		for _, index := range changed.Change.NewIndexes {
+			if err := checkSpan(index.GetSpan()); err != nil {
+				return fmt.Errorf("read the new index %q of table %q: %w", index.Name, changed.Name, err)
+			}
+		}
+		if next := changed.Change.Successor; next != nil && next.HasQueuedColumn() {
+			if err := checkSpan(getIndexSpan(stored.Target.GoCheck.QueueID)); err != nil {
+				return fmt.Errorf("read the queue for the values of table %q: %w", changed.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// abandonIfIndexIsLost gives up the target of current, which can be built again, if it blocks writes. Otherwise it returns stepErr,
+// and the backfill continues after the outage.
+func (c *Catalog) abandonIfIndexIsLost(ctx context.Context, current *program, stepErr error) error {
+	at, err := c.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return stepErr
+	}
+	if err = c.checkNewIndexesAvailable(current.record, at); !IsOutage(err) {
+		return stepErr
+	}
+	next := *current.record
+	reason := fmt.Sprintf("the deploy was canceled, since it would block writes: %v; restore that region's majority, and deploy again", err)
+	next.Target, next.IsEnforced, next.IsHotfix, next.Refusal = nil, false, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
+	if _, err = c.publish(ctx, current, next, nil); err == nil {
+		c.Logger.Warn("a schema change was abandoned", "reason", reason)
+	}
+	return err
 }
 
 // monitorGoUpgrade reads into step the progress of an upgrade that this server cannot advance. It abandons the upgrade once

@@ -2,8 +2,8 @@ package catalog_test
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // secondIndexSpan contains the first index or queue that is added to a schema of one table.
@@ -96,19 +95,61 @@ func TestNewTableInALostRegionBlocksNeitherItsDeployNorOtherTables(t *testing.T)
 	require.True(t, secondIndexSpan.Contains(added.Primary.Prefix))
 }
 
-func TestKnownIssueRegionLostDuringABackfillBlocksItsTable(t *testing.T) {
+// failingStore has lostSpan without a majority from the first catalog version that it activates, until isRestored.
+type failingStore struct {
+	kv.Store
+	lostSpan           kv.Span
+	isLost, isRestored atomic.Bool
+	failureCount       atomic.Int32
+}
+
+func (s *failingStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+	s.isLost.Store(true)
+	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+}
+
+func (s *failingStore) isUnavailable(key []byte) bool {
+	return s.isLost.Load() && !s.isRestored.Load() && s.lostSpan.Contains(key) && s.failureCount.Add(1) > 0
+}
+
+func (s *failingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if s.isUnavailable(ranges[0].Span.Start) {
+		return nil, kv.ErrUnavailable
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func (s *failingStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+	if slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return s.isUnavailable(write.Key) }) {
+		return kv.CommitResult{}, kv.ErrUnavailable
+	}
+	return s.Store.Commit(transaction, timeout)
+}
+
+func TestBackfillIsAbandonedWhenTheRegionOfItsIndexIsLost(t *testing.T) {
 	c := newCluster(t)
 	writer := c.startLoadedNode(1)
 	writer.Close() // so that it does not take over the backfill
-	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{Store: c.store}, LoadBundle: loadBundle})
-	require.ErrorContains(t, c.deploy(node, "indexed"), "the deploy has begun")
+	store := &failingStore{Store: c.store, lostSpan: secondIndexSpan}
+	node := catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadBundle})
+	require.ErrorContains(t, c.deploy(node, "indexed"), "nothing was deployed: the deploy was canceled, since it would block writes: read the new index")
 	writer.MustCall(t, "items:put", `{"Rows":[{"id":2,"rate":1}]}`)
-	var violation error
-	if c.countKeys(secondIndexSpan.Start...) > 0 {
-		violation = errors.New("after the deploy has failed, a mutation still writes to the lost region")
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Zero(t, c.countKeys(secondIndexSpan.Start...), "a mutation still writes to the lost region")
 
-	require.NoError(t, c.deploy(node, "plain"), "the documented remedy")
-	node.MustCall(t, "items:put", `{"Rows":[{"id":3,"rate":1}]}`)
+	store.isRestored.Store(true)
+	require.NoError(t, c.deploy(node, "indexed"))
+	require.Equal(t, `"0"`, node.MustCall(t, "items:compare", ""))
+}
+
+func TestBackfillOutlastsAnOutageOfItsRows(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(1).Close()
+	store := &failingStore{Store: c.store, lostSpan: kv.Span{Start: schema.GetIndexPrefix(1), End: secondIndexSpan.Start}}
+	node := catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadBundle})
+	deployErrors := make(chan error, 1)
+	go func() { deployErrors <- c.deploy(node, "indexed") }()
+	c.waitUntil(func() bool { return store.failureCount.Load() >= 3 })
+	store.isRestored.Store(true)
+	require.NoError(t, <-deployErrors)
+	require.Equal(t, `"0"`, node.MustCall(t, "items:compare", ""))
 }

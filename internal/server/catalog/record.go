@@ -93,7 +93,7 @@ type component struct {
 type refusal struct {
 	ReleaseID uint64 `json:"releaseId"`
 	Reason    string `json:"reason"`
-	// IsAbandoned means that no row violated the release, but that it had no server.
+	// IsAbandoned means that no row violated the release, but that it had no server, or lost the region of a new index.
 	IsAbandoned bool `json:"isAbandoned,omitzero"`
 }
 

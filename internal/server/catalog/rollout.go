@@ -60,7 +60,7 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	switch {
 	case IsOutage(err) && r.hasProposed:
 		return Deployment{}, function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
-			"until then, writes to a table need the regions of its new indexes; deploy again to wait for it, or deploy another version to replace it: %v", err)
+			"deploy again to wait for it, or deploy another version to replace it: %v", err)
 	case IsOutage(err):
 		return Deployment{}, function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err)
 	case err != nil:
@@ -204,7 +204,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	r.isHotfix = r.continueBackfill(stored, &next)
 	successor := record{Active: stored.Active, Target: &next, IsHotfix: r.isHotfix, deployOrder: ordered.deployOrder}
 	if next.ID == 0 {
-		if err := r.checkNewIndexesAvailable(&successor); err != nil {
+		if err := r.checkNewIndexesAvailable(&successor, at); err != nil {
 			return err
 		}
 	}
@@ -233,24 +233,6 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		r.releaseID, r.isDone = cmp.Or(next.ID, version), !isPending
 	}
 	return err
-}
-
-// checkNewIndexesAvailable reads the indexes that mutations will write once the target of successor is published. One in a
-// region without a majority would block the writes to its table.
-func (c *Catalog) checkNewIndexesAvailable(successor *record) error {
-	for _, changed := range listChangedTables(successor.compileSchema()) {
-		for _, index := range changed.Change.NewIndexes {
-			if _, err := c.readFresh(index.GetSpan(), 1); err != nil {
-				return fmt.Errorf("read the new index %q of table %q: %w", index.Name, changed.Name, err)
-			}
-		}
-		if next := changed.Change.Successor; next != nil && next.HasQueuedColumn() {
-			if _, err := c.readFresh(getIndexSpan(successor.Target.GoCheck.QueueID), 1); err != nil {
-				return fmt.Errorf("read the queue for the values of table %q: %w", changed.Name, err)
-			}
-		}
-	}
-	return nil
 }
 
 // activateTarget returns the record in which the target is active.
