@@ -15,5 +15,16 @@ A lock must now block the reads inside its group too, and a leader's recent comm
 
 **Cost.** A hot row has one version for each mutation, as it has without groups, beside the request record that each already had.
 
+**Groups from before cluster version 16** stayed inexact at first. `export --at` and `changes --from` could reach those of d8c76a2 for the version retention after an upgrade, and a continuous backup could under
+`--max-cluster-version 15`. All three now refuse such times.
+
+| Where the bound comes from | Verdict, by argument |
+|---|---|
+| The time of the rise, in the system region | A server learns of the rise later, and its group may commit later still. It would need a guessed margin |
+| No groups below version 16 | Hot rows would collapse during a rolling upgrade |
+| **Two catalog versions** | Chosen. Storage refuses a commit under a replaced catalog version, and no server loads the first before it knows of the rise. The second is the bound |
+
+A backup of such a catalog needs a cluster of version 16. `TestExactHistoryStartsAfterTheLastCommitOfAnOutdatedServer` and `TestExportRefusesATimeAtWhichGroupsHadOneVersion` check the bound.
+
 **Tests.** The simulation reads tables and changes at acknowledged timestamps, and accepts only exact versions. It catches `group-keeps-last-version`, which is the old behavior, `group-lock-admits-read` and `changes-end-before-group`.
 The writers of `TestStreamAndLogEqualTheHistoryUnderFaults` now share a row, and it exports and restores inside groups.

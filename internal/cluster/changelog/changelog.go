@@ -45,8 +45,8 @@ func NewScan(store Store, spans []kv.Span, from, to kv.Timestamp) *Scan {
 	return s
 }
 
-// CheckClusterVersion returns an error unless every storage node can answer a Scan.
-func CheckClusterVersion(store Store) error {
+// checkClusterVersion returns an error unless every storage node can answer a Scan.
+func checkClusterVersion(store Store) error {
 	if current := store.GetClusterVersion(); current < clusterversion.ChangeLog {
 		return fmt.Errorf("reading changes needs cluster version %d, and the cluster has version %d; finish its upgrade first", clusterversion.ChangeLog, current)
 	}
@@ -59,7 +59,7 @@ func (s *Scan) IsDone() bool { return len(s.remaining) == 0 || s.To <= s.From }
 // ReadPage returns the next versions, which may be none. After an error it can be called again. The error is kv.ErrSnapshotTooOld if
 // storage may have collected a version above From.
 func (s *Scan) ReadPage(timeout time.Duration) (versions []Version, _ error) {
-	if err := CheckClusterVersion(s.store); err != nil {
+	if err := checkClusterVersion(s.store); err != nil {
 		return nil, err
 	}
 	results, err := s.store.Read(kv.Stamp{Timestamp: s.To}, s.remaining, timeout)

@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/admin"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -85,9 +86,12 @@ func (c *changeStream) start(fromText string) error {
 	if err != nil {
 		return err
 	}
+	if _, err := catalog.ReadExactStartTime(c.Store, fresh); err != nil {
+		return err
+	}
 	protector, isProtector := c.Store.(changelog.Protector)
-	if err := changelog.CheckClusterVersion(c.Store); err != nil || !isProtector {
-		return function.NewError(errorcode.InvalidRequest, "%v", err)
+	if !isProtector {
+		return function.NewError(errorcode.InvalidRequest, "this server's storage keeps no change log")
 	}
 	for _, name := range c.tableNames {
 		if _, err := findTable(current, name); err != nil {

@@ -3,8 +3,10 @@ package bulk
 import (
 	"errors"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/schema"
@@ -41,7 +43,7 @@ func (s *Service) findState(timeText string) (exportedState, error) {
 	return state, nil
 }
 
-// parsePastTime refuses a time after fresh, or before the backup from which the cluster was restored.
+// parsePastTime refuses a time after fresh, before the backup from which the cluster was restored, or at which a read may be inexact.
 func (s *Service) parsePastTime(text string, fresh kv.Stamp) (timestamp kv.Timestamp, restored keyspace.RestoreRecord, err error) {
 	if timestamp, err = kv.ParseTime(text, fresh.Timestamp); err != nil {
 		return 0, restored, function.NewError(errorcode.InvalidRequest, "%v", err)
@@ -50,11 +52,18 @@ func (s *Service) parsePastTime(text string, fresh kv.Stamp) (timestamp kv.Times
 	if err != nil {
 		return 0, restored, err
 	}
+	exactStartTime, err := catalog.ReadExactStartTime(s.Store, fresh)
+	if err != nil {
+		return 0, restored, err
+	}
 	switch restored = keyspace.DecodeRestoreRecord(results[0]); {
 	case timestamp > fresh.Timestamp:
 		err = function.NewError(errorcode.InvalidRequest, "%s is in the future; the database's time is %s", kv.FormatTime(timestamp), kv.FormatTime(fresh.Timestamp))
 	case timestamp < restored.BackupTimestamp:
 		err = function.NewError(errorcode.InvalidRequest, "%s precedes %s, to which this cluster was restored", kv.FormatTime(timestamp), kv.FormatTime(restored.BackupTimestamp))
+	case restored.EndTimestamp < timestamp && timestamp < exactStartTime:
+		err = function.NewError(errorcode.InvalidRequest, "%s precedes the upgrade to cluster version %d, before which storage did not keep the state after each mutation; the first time that can be read is %s",
+			kv.FormatTime(timestamp), clusterversion.GroupVersions, kv.FormatTime(exactStartTime))
 	}
 	return timestamp, restored, err
 }

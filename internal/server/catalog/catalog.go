@@ -176,6 +176,9 @@ func (c *Catalog) getProgram(at kv.Stamp) (*program, error) {
 
 func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 	stored, err := readRecord(c.Store, at)
+	if err == nil {
+		err = stored.checkClusterVersion(c.Store.GetClusterVersion())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -295,6 +298,7 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 	}
 	version = at.Timestamp
 	next.PreviousVersion, next.StaleExpiries = &base.version, findStaleExpiries(base.record, &next, version)
+	next.exactHistory = c.advanceHistory(base, version)
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
 	written := kv.Pair{Key: getRecordKey(version), Value: encodeStored(next.assignIDs(version))}
 	err = c.transact(base, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {

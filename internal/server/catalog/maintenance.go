@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -19,29 +20,32 @@ const (
 )
 
 // maintain finishes schema changes whose server died, and deletes what no version uses. It reads
-// storage only after the catalog version changed.
+// storage only after the catalog version or the cluster version changed.
 func (c *Catalog) maintain(ctx context.Context) {
 	var (
-		maintainedVersion uint64
-		delay             time.Duration
+		maintainedVersion        uint64
+		maintainedClusterVersion clusterversion.Version
+		delay                    time.Duration
 	)
 	for sleep(ctx, delay) == nil {
 		delay = maintenanceInterval/2 + rand.N(maintenanceInterval)
-		at := c.Store.GetNewestStamp()
-		if at.CatalogVersion == maintainedVersion {
+		at, clusterVersion := c.Store.GetNewestStamp(), c.Store.GetClusterVersion()
+		if at.CatalogVersion == 0 || at.CatalogVersion == maintainedVersion && clusterVersion == maintainedClusterVersion {
 			continue
 		}
 		current, err := c.getProgram(at)
 		isOwner := false
 		switch {
 		case err != nil:
+		case current.record.ExactStartTime == 0 && clusterVersion >= clusterversion.GroupVersions:
+			_, err = c.publish(ctx, current, *current.record, nil)
 		case current.record.Target != nil:
 			_, isOwner, err = c.advanceChange(ctx, current, at)
 		case current.record.StaleExpiries.PrimaryIDs != nil:
 			_, isOwner, err = c.advanceRewrite(ctx, current)
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
-				maintainedVersion = current.version
+				maintainedVersion, maintainedClusterVersion = current.version, clusterVersion
 			}
 		}
 		if err != nil && !errors.Is(err, kv.ErrCatalogChanged) && ctx.Err() == nil {

@@ -55,9 +55,11 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	// publish sets these two. PreviousVersion is nil in a record that an earlier release wrote.
+	// publish sets these three. PreviousVersion is nil in a record that an earlier release wrote.
 	PreviousVersion *uint64       `json:"previousVersion,omitzero"`
 	StaleExpiries   staleExpiries `json:"staleExpiries,omitzero"`
+	exactHistory
+
 	deployOrder
 
 	endsRewrite bool // tells publish that the rows of StaleExpiries have been rewritten

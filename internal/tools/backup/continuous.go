@@ -19,6 +19,7 @@ import (
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/server/catalog"
 )
 
 // The defaults of ContinuousOptions.
@@ -105,11 +106,23 @@ func (b *continuousBackup) repeatStep(ctx context.Context, activity string, inte
 	}
 }
 
+// checkHistoryIsExact keeps a log from having times that cannot be restored exactly.
+func (b *continuousBackup) checkHistoryIsExact() error {
+	stamp, err := b.client.GetFreshStamp(b.getTimeout())
+	if err == nil {
+		_, err = catalog.ReadExactStartTime(b.client, stamp)
+	}
+	return err
+}
+
 // claimLocation refuses a location that holds anything but an archive of this cluster. The log of a restored cluster would
 // otherwise continue the log of its original.
 func (b *continuousBackup) claimLocation(ctx context.Context) error {
 	status, err := b.client.GetStatus(b.getTimeout())
-	if err = cmp.Or(err, changelog.CheckClusterVersion(b.client)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := b.checkHistoryIsExact(); err != nil {
 		return err
 	}
 	switch _, err := b.location.readFile(ctx, manifestName, maxManifestBytes); {

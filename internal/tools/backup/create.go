@@ -100,6 +100,9 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	if manifest.HasLifetimes {
 		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.Expiry)
 	}
+	if c.stamp.CatalogVersion != 0 && client.GetClusterVersion() >= clusterversion.GroupVersions { // the catalog may require it
+		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.GroupVersions)
+	}
 	if err := c.writeRequests(ctx, manifest, requests); err != nil {
 		return nil, err
 	}
