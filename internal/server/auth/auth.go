@@ -65,7 +65,7 @@ type Authenticator struct {
 	config         Config
 	adminTokenHash [sha256.Size]byte
 	parser         *jwt.Parser // nil without an identity provider
-	verifyToken    func(parse func(jwt.Keyfunc) error) error
+	verifyToken    func(parse func(jwt.Keyfunc) error, beginWait WaitHook) error
 	keys           *keySet // nil unless verifyToken uses it
 }
 
@@ -91,7 +91,7 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 	case len(config.JWTSecret) < minJWTSecretBytes:
 		return nil, fmt.Errorf("the JWT secret has %d bytes; the minimum is %d", len(config.JWTSecret), minJWTSecretBytes)
 	default:
-		a.verifyToken = func(parse func(jwt.Keyfunc) error) error {
+		a.verifyToken = func(parse func(jwt.Keyfunc) error, _ WaitHook) error {
 			return parse(func(*jwt.Token) (any, error) { return []byte(config.JWTSecret), nil })
 		}
 		algorithms = []string{"HS256", "HS384", "HS512"}
@@ -113,6 +113,14 @@ func (a *Authenticator) CheckReady() error {
 // Authenticate verifies the admin token or a JWT. An empty token is an anonymous caller. The error
 // is a *function.Error that never quotes the token.
 func (a *Authenticator) Authenticate(token string) (Principal, error) {
+	return a.AuthenticateWithHook(token, func() func() { return func() {} })
+}
+
+// WaitHook is called before a wait for the identity provider's keys, and its result afterwards.
+type WaitHook func() (endWait func())
+
+// AuthenticateWithHook is Authenticate, which blocks only between the calls of beginWait and of its result.
+func (a *Authenticator) AuthenticateWithHook(token string, beginWait WaitHook) (Principal, error) {
 	if token == "" {
 		return Principal{}, nil
 	}
@@ -129,7 +137,7 @@ func (a *Authenticator) Authenticate(token string) (Principal, error) {
 	err := a.verifyToken(func(findKey jwt.Keyfunc) error {
 		_, err := a.parser.ParseWithClaims(token, claims, findKey)
 		return err
-	})
+	}, beginWait)
 	if errors.Is(err, errKeysUnavailable) {
 		return Principal{}, errKeysUnavailable
 	} else if err != nil {

@@ -124,7 +124,7 @@ func (s *keySet) checkReady() error {
 
 // verifyToken returns the result of parse. It refuses a token for its key or signature only if a fetch that began after the call
 // has no key for it, since a rotation may also keep the key id, or have none.
-func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
+func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error, beginWait WaitHook) error {
 	needsKey := false
 	err := parse(func(token *jwt.Token) (any, error) {
 		if err := s.checkReady(); err != nil {
@@ -136,6 +136,7 @@ func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
 	if !needsKey || !isKeyMismatch(err) {
 		return err
 	}
+	defer beginWait()()
 	s.mutex.Lock()
 	lastFetch, nextFetch := s.lastFetch, s.nextFetch
 	select {

@@ -115,6 +115,25 @@ func TestTokenUsesTheKeyOfAFetchInProgress(t *testing.T) {
 	})
 }
 
+func TestOnlyATokenWithAnUnknownKeyReportsAWait(t *testing.T) {
+	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
+		synctest.Wait()
+		f.publishKeys(formatKey("a"), formatKey("b"))
+		for _, test := range []struct {
+			keyID         string
+			expectedCount int
+		}{{"a", 0}, {"b", 1}, {"b", 0}} {
+			beginCount, endCount := 0, 0
+			_, err := f.authenticator.AuthenticateWithHook(signToken(t, jwt.SigningMethodEdDSA, getPrivateKey(test.keyID), test.keyID, nil), func() func() {
+				beginCount++
+				return func() { endCount++ }
+			})
+			require.NoError(t, err)
+			require.Equal(t, []int{test.expectedCount, test.expectedCount}, []int{beginCount, endCount}, test.keyID)
+		}
+	})
+}
+
 func TestRotationIsFollowedForTokensWithoutAKeyID(t *testing.T) {
 	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
 		authenticate := func(keyID string) error {

@@ -183,3 +183,22 @@ func BenchmarkDeflatePart(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(deflated))/protocol.MaxDeflatedBytes, "size-ratio")
 }
+
+// BenchmarkReconnect has clients that each dial, authenticate, get one result and leave. Its CPU time includes theirs.
+func BenchmarkReconnect(b *testing.B) {
+	s := startServer(b, newStore())
+	authenticate := fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(b, "user", time.Hour))
+	b.SetParallelism(16)
+	b.ReportAllocs()
+	startCPUTime := process.GetCPUTime()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			socket := s.dial()
+			socket.send(authenticate, formatSubscribe(1, "keys:get", "a"))
+			socket.expect(protocol.TypeAuthenticated)
+			socket.expect(protocol.TypeResult)
+			_ = socket.Close()
+		}
+	})
+	b.ReportMetric(float64(process.GetCPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
+}

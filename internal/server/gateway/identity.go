@@ -24,11 +24,15 @@ func hasExpiredAt(principal auth.Principal, wallClock time.Time) bool {
 // authenticate moves every subscription to the token's identity. A failure closes the connection,
 // so that requests sent behind a bad token never run under another identity.
 func (c *connection) authenticate(token string) error {
-	stopWriting := c.startPolledWrites()
-	c.worker.BeginBlocking() // an identity provider may have to be asked for its keys
-	principal, err := c.gateway.config.Authenticator.Authenticate(token)
-	c.worker.EndBlocking()
-	stopWriting()
+	// Blocking flushes the pool's batches and gives up the processor, which thousands of reconnecting clients must not each cause.
+	principal, err := c.gateway.config.Authenticator.AuthenticateWithHook(token, func() func() {
+		stopWriting := c.startPolledWrites()
+		c.worker.BeginBlocking()
+		return func() {
+			c.worker.EndBlocking()
+			stopWriting()
+		}
+	})
 	if err != nil {
 		return err
 	}
