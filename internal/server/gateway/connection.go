@@ -38,6 +38,7 @@ type connection struct {
 	sentHomes     *protocol.HomeRules
 	// See suspendSubscriptions and markAwaitingStale.
 	isSuspended, hasIdentityTimer bool
+	hasSentMove                   bool
 
 	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
 	moveTime       atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure

@@ -64,10 +64,8 @@ func (g *Gateway) requestMoves(plan membership.Plan) {
 	}
 	picked := g.registry.pickForMove(plan.MoveCount, g.getTime())
 	line := &protocol.Response{Type: protocol.TypeMove, ServerURLs: plan.TargetURLs, MaxDelayMillis: plan.MaxTargetDelay.Milliseconds()}
+	picked = slices.DeleteFunc(picked, func(c *connection) bool { return !c.queueMove(line) })
 	for _, c := range picked {
-		c.mutex.Lock()
-		c.queueResponse(line)
-		c.mutex.Unlock()
 		g.heartbeatFlushes.addConnection(c) // a prompt flush that is already queued may be far behind
 		g.metrics.moveRequests.WithLabelValues(reason).Inc()
 	}
@@ -75,6 +73,20 @@ func (g *Gateway) requestMoves(plan membership.Plan) {
 		c.mutex.Lock()
 		c.flushAndUnlock()
 	}
+}
+
+// queueMove repeats no move line while the client has yet to acknowledge earlier output. It would only add to a congested link.
+func (c *connection) queueMove(line *protocol.Response) (isQueued bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasSentMove {
+		if acknowledgedCount, writtenCount := c.socket.countBytes(); acknowledgedCount < writtenCount {
+			return false
+		}
+	}
+	c.hasSentMove = true
+	c.queueResponse(line)
+	return true
 }
 
 // recordDeparture follows the end of the input of c, and may be repeated. A late server would learn of that too late from the job of c.

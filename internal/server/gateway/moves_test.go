@@ -270,3 +270,14 @@ func TestFailingServerFailsItsHealthCheckWithoutWaitingForStorage(t *testing.T) 
 	s.SetIsolated(false)
 	require.Equal(t, http.StatusOK, getStatus(), "a late server whose clients find no better one stays ready")
 }
+
+func TestMoveLineIsRepeatedOnlyOnAnUncongestedSocket(t *testing.T) {
+	line := &protocol.Response{Type: protocol.TypeMove}
+	congested, idle := startServer(t, newStoreWithLargeValue()), startServer(t, newStore())
+	congested.dialCongested("")
+	require.True(t, congested.registry.listConnections()[0].queueMove(line))
+	require.False(t, congested.registry.listConnections()[0].queueMove(line))
+	idle.dial()
+	require.True(t, idle.registry.listConnections()[0].queueMove(line))
+	waitUntil(t, func() bool { return idle.registry.listConnections()[0].queueMove(line) })
+}
