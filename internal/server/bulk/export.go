@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,15 +12,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/server/function"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
 // writeTimeout ends the export, and the protection of its snapshot, of a client that stops reading.
 const writeTimeout = 10 * time.Minute
+
+// maxPendingPageCount is the number of pages that an export encodes at once. Encoding a page takes about three times as long as reading it.
+const maxPendingPageCount = 4
 
 // recoveryTime outlasts the time that the outcome of a transaction takes from one available region to the others.
 const recoveryTime = 2 * time.Second
@@ -134,7 +140,7 @@ func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.Read
 func (r *snapshotReader) readAfterCommits(span kv.Span) (kv.ReadResult, error) {
 	isRestored := r.timestamp < r.at.Timestamp
 	for deadline := time.Now().Add(storageTimeout); time.Now().Before(deadline); time.Sleep(resolveDelay) {
-		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks, IncludesExpired: isRestored}}, storageTimeout)
+		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks, IncludesExpired: isRestored, IsBackground: true}}, storageTimeout)
 		if err == nil && isRestored { // fails if the region may have removed a row that was live at r.timestamp
 			_, err = r.store.Read(kv.Stamp{Timestamp: r.timestamp}, []kv.ReadRange{{Span: kv.Span{Start: span.Start}}}, storageTimeout)
 		}
@@ -211,31 +217,51 @@ func appendKeyJSON(text []byte, exported *schema.Table, key []byte) []byte {
 	return value.CloseList(text, ']')
 }
 
+// writeRows reads one page at a time, and meanwhile encodes and writes up to maxPendingPageCount earlier pages.
 func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *schema.Table) error {
-	var lines []byte
-	for span := exported.Primary.GetSpan(); span.Start != nil; {
+	pages, ctx := errgroup.WithContext(context.Background())
+	pages.SetLimit(maxPendingPageCount)
+	isPreviousWritten := make(chan bool, 1)
+	isPreviousWritten <- true
+	for span := exported.Primary.GetSpan(); span.Start != nil && ctx.Err() == nil; {
 		page, err := reader.readPage(exported, span)
 		if err != nil {
-			return err
+			return cmp.Or(pages.Wait(), err)
 		}
-		lines = lines[:0]
-		for _, row := range page.Pairs {
-			if kv.IsExpired(row.Key, row.Value, reader.timestamp) {
-				continue
+		turn, isWritten := isPreviousWritten, make(chan bool, 1)
+		span.Start, isPreviousWritten = page.ResumeKey, isWritten
+		pages.Go(func() error {
+			defer close(isWritten)
+			lines, err := encodeRows(exported, page.Pairs, reader.timestamp)
+			if !<-turn {
+				return nil // the earlier page has the error
 			}
-			content, _ := kv.SplitExpiry(row.Key, row.Value)
-			if lines, err = exported.AppendRowJSON(lines, content); err != nil {
-				return err
+			if err = cmp.Or(err, http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))); err == nil {
+				_, err = writer.Write(lines)
 			}
-			lines = append(lines, '\n')
-		}
-		if err := http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			isWritten <- err == nil
 			return err
-		}
-		if _, err := writer.Write(lines); err != nil {
-			return err
-		}
-		span.Start = page.ResumeKey
+		})
 	}
-	return nil
+	return pages.Wait()
+}
+
+// encodeRows returns the rows that are live at timestamp, as JSON Lines.
+func encodeRows(exported *schema.Table, rows []kv.Pair, timestamp kv.Timestamp) (lines []byte, err error) {
+	byteCount := 0
+	for _, row := range rows {
+		byteCount += len(row.Value)
+	}
+	lines = make([]byte, 0, 2*byteCount)
+	for _, row := range rows {
+		if kv.IsExpired(row.Key, row.Value, timestamp) {
+			continue
+		}
+		content, _ := kv.SplitExpiry(row.Key, row.Value)
+		if lines, err = exported.AppendRowJSON(lines, content); err != nil {
+			return nil, err
+		}
+		lines = append(lines, '\n')
+	}
+	return lines, nil
 }
