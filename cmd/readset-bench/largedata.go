@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -48,13 +49,13 @@ func newLargeDataCommand() *cobra.Command {
 	flags.IntVar(&options.RowCount, "rows", 30_000_000, "rows to import; each takes about 1.5 KB of disk in all")
 	flags.StringVar(&options.Order, "order", "key", "order of the imported file: key or time")
 	flags.BoolVar(&options.ImportsAlone, "import-alone", false, "send no claims during the import")
-	flags.StringSliceVar(&options.Jobs, "jobs", largedata.JobNames, "jobs to run after the import")
+	flags.StringSliceVar(&options.Jobs, "jobs", largedata.DefaultJobNames, "jobs to run after the import, among "+strings.Join(largedata.JobNames, ", "))
 	flags.IntVar(&options.ClaimsPerSecond, "claims", 500, "claims a second in the foreground")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of each measurement of the claims alone")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 4, "storage nodes to start")
 	flags.IntVar(&options.ServerCount, "subscription-servers", 2, "subscription servers to start")
 	flags.IntSliceVar(&options.RestoreNodeCounts, "restore-nodes", []int{4}, "storage nodes of each cluster to restore into")
-	flags.IntVar(&options.CoresPerNode, "cores-per-node", 0, "during a restore, pin each storage node to so many CPUs of its own, from CPU 0 on")
+	flags.IntVar(&options.CoresPerNode, "cores-per-node", 0, "pin each storage node of a restored cluster to so many CPUs of its own, from CPU 0 on")
 	flags.StringVar(&cacheSize, "cache-size", "256MiB", "the flag of the storage nodes")
 	flags.StringVar(&options.Directory, "temp-dir", "", "where to put the file, the stores and the backup (default: the system's)")
 	flags.StringVar(&binary, "readset-binary", "", "readset executable of any release, for the nodes and the jobs (default: this code)")

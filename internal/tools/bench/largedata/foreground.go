@@ -30,8 +30,10 @@ type foreground struct {
 	shownClaims   []int
 	pendingClaims [][]pendingClaim
 	lastNumber    int
-	latency       checker.Distribution // from when a claim is due until its board shows it
-	failure       error
+	// answerTimes has the time at which each claim was acknowledged, by its number. It is nil unless the job "loss" needs it.
+	answerTimes map[int]time.Time
+	latency     checker.Distribution // from when a claim is due until its board shows it
+	failure     error
 }
 
 type pendingClaim struct {
@@ -99,7 +101,9 @@ func (f *foreground) sendClaim(ctx context.Context, dueTime time.Time, readRowCo
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.failure = cmp.Or(f.failure, err)
+		if f.failure = cmp.Or(f.failure, err); f.answerTimes != nil {
+			f.answerTimes[number] = time.Now()
+		}
 	})
 }
 

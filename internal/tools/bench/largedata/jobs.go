@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -84,27 +85,38 @@ func (r *run) dropTablePages() error {
 	return nil
 }
 
-// measureRestores replaces the cluster with each of those that it restores into. No server runs during a restore.
+// measureRestores replaces the cluster with each of those that it restores into.
 func (r *run) measureRestores(ctx context.Context) error {
+	restoredVersion := r.version
 	for _, nodeCount := range r.RestoreNodeCounts {
-		if err := r.replaceCluster(ctx, nodeCount, 0); err != nil {
-			return err
+		r.version = restoredVersion
+		err := r.measureRestore(ctx, fmt.Sprintf("restore to %d nodes", nodeCount), r.getBackupDirectory(), nodeCount)
+		if err == nil && slices.Contains(r.Jobs, indexAfterRestoreName) {
+			err = r.measureDeploy(ctx, fmt.Sprintf("index on %d nodes", nodeCount), appVersion{hasZoneIndex: true, requiresNote: r.version.requiresNote})
 		}
-		if err := r.measureCommand(ctx, fmt.Sprintf("restore to %d nodes", nodeCount), nil, r.addStorageFlags("restore", r.getBackupDirectory())...); err != nil {
-			return err
-		}
-		r.stopCluster()
-		if err := r.startCluster(ctx, nodeCount, 1); err != nil {
-			return err
-		}
-		if _, err := r.runCommand(ctx, r.checkExport, r.getExportArguments()...); err != nil {
-			return err
-		}
-		if err := r.checkIndexes(ctx); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// measureRestore replaces the cluster, and checks the rows of the new cluster after a restart. No server runs during the restore.
+func (r *run) measureRestore(ctx context.Context, name, backupDirectory string, nodeCount int) error {
+	if err := r.replaceCluster(ctx, nodeCount, 0); err != nil {
+		return err
+	}
+	if err := r.measureCommand(ctx, name, nil, r.addStorageFlags("restore", backupDirectory)...); err != nil {
+		return err
+	}
+	r.stopCluster()
+	if err := r.startCluster(ctx, nodeCount, 1); err != nil {
+		return err
+	}
+	if _, err := r.runCommand(ctx, r.checkExport, r.getExportArguments()...); err != nil {
+		return err
+	}
+	return r.checkIndexes(ctx)
 }
 
 // checkIndexes compares the rows of some values of each index with the dataset.

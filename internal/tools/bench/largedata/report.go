@@ -33,6 +33,7 @@ type Report struct {
 	// CacheRatio is the size of a store after the import, against that of its block cache.
 	CacheRatio   float64       `json:"cacheRatio"`
 	Measurements []Measurement `json:"measurements"`
+	Loss         *Loss         `json:"loss,omitempty"` // nil without that job
 }
 
 // WriteText prints a line for each job.
@@ -46,6 +47,9 @@ func (r *Report) WriteText(output io.Writer) {
 			m.ClaimP99Ms/steady.ClaimP99Ms, m.StorageCPUSeconds, m.ServerCPUSeconds, m.CommandCPUSeconds, m.CommandMemory)
 	}
 	_ = table.Flush() // like the other writes
+	if loss := r.Loss; loss != nil {
+		fmt.Fprintf(output, "lost with the cluster: %d claims, of the last %.2f s; highest lag of the continuous backup: %.2f s\n", loss.ClaimCount, loss.Seconds, loss.MaxLagSeconds)
+	}
 }
 
 // GetFailure returns nil, since Run fails after a wrong result.

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -16,6 +18,7 @@ import (
 const (
 	rowsPerTruck = 1000
 	rowsPerZone  = 500 // on average
+	maxLineBytes = 280 // of nearly every row
 	firstMillis  = 1_800_000_000_000
 	// A truck reports once in reportMillis, at its own phase.
 	reportMillis = 30_000
@@ -71,40 +74,76 @@ func (c *checkpoint) appendLine(line []byte, separators *[8]string) []byte {
 	return append(strconv.AppendUint(strconv.AppendUint(line, c.hash.Lo, 16), c.hash.Hi, 16), separators[7]...)
 }
 
-// writeCSV writes the rows in key order, or else each round of reports after the previous one.
+// visitBlocks calls visit in order with the lines of each rowsPerTruck rows, which it formats in parallel. The row at a position has the index getIndex(position).
+func (d dataset) visitBlocks(separators *[8]string, getIndex func(position int) int, visit func(firstPosition int, lines []byte) error) (err error) {
+	blocks, isStopped := make(chan chan []byte, 2*runtime.GOMAXPROCS(0)), atomic.Bool{}
+	go func() {
+		defer close(blocks)
+		for start := 0; start < d.rowCount && !isStopped.Load(); start += rowsPerTruck {
+			block := make(chan []byte, 1)
+			blocks <- block
+			go func() {
+				lines := make([]byte, 0, maxLineBytes*rowsPerTruck)
+				for position := start; position < start+rowsPerTruck; position++ {
+					row := d.getRow(getIndex(position))
+					lines = row.appendLine(lines, separators)
+				}
+				block <- lines
+			}()
+		}
+	}()
+	position := 0
+	for block := range blocks {
+		if err == nil {
+			err, position = visit(position, <-block), position+rowsPerTruck
+			isStopped.Store(err != nil)
+		}
+	}
+	return err
+}
+
+// writeCSV writes the rows in key order, or else each round of reports after the previous one. It syncs them, so that the kernel
+// does not write them during a measurement.
 func (d dataset) writeCSV(path string, isInKeyOrder bool) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	output, truckCount := bufio.NewWriterSize(file, 1<<20), d.rowCount/rowsPerTruck
-	_, _ = output.WriteString(csvHeader) // Flush repeats an error
-	for position := range d.rowCount {
-		index := position
-		if !isInKeyOrder {
-			index = position%truckCount*rowsPerTruck + position/truckCount
+	truckCount := d.rowCount / rowsPerTruck
+	getIndex := func(position int) int {
+		if isInKeyOrder {
+			return position
 		}
-		row := d.getRow(index)
-		_, _ = output.Write(row.appendLine(output.AvailableBuffer(), &csvSeparators))
+		return position%truckCount*rowsPerTruck + position/truckCount
 	}
-	return errors.Join(output.Flush(), file.Close())
+	_, err = file.WriteString(csvHeader)
+	return errors.Join(err, d.visitBlocks(&csvSeparators, getIndex, func(_ int, lines []byte) error {
+		_, err := file.Write(lines)
+		return err
+	}), file.Sync(), file.Close())
 }
 
 // checkExport returns an error unless export has exactly the rows, as JSON Lines.
 func (d dataset) checkExport(export io.Reader) error {
 	input := bufio.NewReaderSize(export, 1<<20)
-	var expected []byte
-	for index := 0; ; index++ {
-		if expected = expected[:0]; index < d.rowCount {
-			row := d.getRow(index)
-			expected = row.appendLine(expected, &jsonSeparators)
-		}
+	checkLine := func(index int, expected []byte) error {
 		if actual, _ := input.ReadSlice('\n'); !bytes.Equal(actual, expected) {
 			return fmt.Errorf("line %d of the export is %q, expected %q", index+1, actual, expected)
-		} else if index == d.rowCount {
-			return nil
 		}
+		return nil
 	}
+	if err := d.visitBlocks(&jsonSeparators, func(position int) int { return position }, func(index int, lines []byte) error {
+		for expected := range bytes.Lines(lines) {
+			if err := checkLine(index, expected); err != nil {
+				return err
+			}
+			index++
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return checkLine(d.rowCount, nil)
 }
 
 // sumLatitudes returns the row count and the sum of latitudes for each of values, among the rows for which getField returns it.

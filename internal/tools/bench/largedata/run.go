@@ -22,7 +22,13 @@ import (
 )
 
 // JobNames lists the jobs that can follow the import, in the order in which they run.
-var JobNames = []string{"cold", "index", "check", "export", "backup", "restore"}
+var JobNames = []string{"cold", "index", "check", "export", "backup", "loss", "restore", indexAfterRestoreName}
+
+// DefaultJobNames omits the jobs that are better measured on a smaller table.
+var DefaultJobNames = []string{"cold", "index", "check", "export", "backup", "restore"}
+
+// indexAfterRestoreName is the index build on each restored cluster, which has no claims.
+const indexAfterRestoreName = "index-after-restore"
 
 // Options configures a run.
 type Options struct {
@@ -37,7 +43,7 @@ type Options struct {
 	Duration                      time.Duration
 	StorageNodeCount, ServerCount int
 	RestoreNodeCounts             []int
-	// CoresPerNode, unless 0, pins each storage node of a restore to so many CPUs of its own, from CPU 0 on.
+	// CoresPerNode, unless 0, pins each storage node of a restored cluster to so many CPUs of its own, from CPU 0 on.
 	CoresPerNode    int
 	BlockCacheBytes int64
 	Directory       string // is given a temporary directory with all files
@@ -51,7 +57,9 @@ type run struct {
 	directory    string
 	version      appVersion
 	readRowCount int // see foreground.sendClaim
-	report       Report
+	// pinnedCoreCount is CoresPerNode once the first cluster has started.
+	pinnedCoreCount int
+	report          Report
 
 	cluster     *localcluster.Cluster
 	monitor     *monitor.Monitor
@@ -70,6 +78,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--jobs is %v; each must be one of %v", o.Jobs, JobNames)
 	case slices.Contains(o.Jobs, "restore") && !slices.Contains(o.Jobs, "backup"):
 		return fmt.Errorf("--jobs is %v; restore needs backup", o.Jobs)
+	case slices.Contains(o.Jobs, indexAfterRestoreName) && (slices.Contains(o.Jobs, "index") || !slices.Contains(o.Jobs, "restore")):
+		return fmt.Errorf("--jobs is %v; %s needs restore, and excludes index", o.Jobs, indexAfterRestoreName)
 	case o.Duration <= 0 || o.BlockCacheBytes <= 0 || o.CoresPerNode < 0 || slices.Min(append([]int{o.ClaimsPerSecond, o.StorageNodeCount, o.ServerCount}, o.RestoreNodeCounts...)) < 1:
 		return fmt.Errorf("--duration %v, --cache-size %d, --claims and the counts of nodes and servers must be positive", o.Duration, o.BlockCacheBytes)
 	}
@@ -88,7 +98,7 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	defer os.RemoveAll(r.directory)
 	defer r.stopCluster()
 	steps := []func(context.Context) error{r.prepareCluster, r.measureImport, r.measureSteadyClaims}
-	for index, job := range []func(context.Context) error{r.measureColdClaims, r.measureIndexBuild, r.measureSchemaCheck, r.measureExport, r.measureBackup, r.measureRestores} {
+	for index, job := range []func(context.Context) error{r.measureColdClaims, r.measureIndexBuild, r.measureSchemaCheck, r.measureExport, r.measureBackup, r.measureLoss, r.measureRestores} {
 		if slices.Contains(options.Jobs, JobNames[index]) {
 			steps = append(steps, r.waitForCompactions, job)
 		}
@@ -105,6 +115,7 @@ func (r *run) prepareCluster(ctx context.Context) error {
 	if err := r.replaceCluster(ctx, r.StorageNodeCount, r.ServerCount); err != nil {
 		return err
 	}
+	r.pinnedCoreCount = r.CoresPerNode
 	arguments, err := r.writeApp(appVersion{})
 	if err != nil {
 		return err
@@ -142,13 +153,9 @@ func (r *run) replaceCluster(ctx context.Context, nodeCount, serverCount int) er
 }
 
 func (r *run) startCluster(ctx context.Context, nodeCount, serverCount int) (err error) {
-	var adjustCommand func(string, int, []string) []string
-	if serverCount == 0 {
-		adjustCommand = r.pinStorageNode
-	}
 	if r.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: r.getClusterDirectory(), Command: r.Command, StorageNodeCount: nodeCount, ServerCount: serverCount,
-		StorageArguments: []string{"--cache-size", fmt.Sprint(r.BlockCacheBytes)}, AdjustCommand: adjustCommand,
+		StorageArguments: []string{"--cache-size", fmt.Sprint(r.BlockCacheBytes)}, AdjustCommand: r.pinStorageNode,
 	}); err != nil {
 		return err
 	}
@@ -167,8 +174,8 @@ func (r *run) startCluster(ctx context.Context, nodeCount, serverCount int) (err
 
 func (r *run) pinStorageNode(role string, index int, command []string) []string {
 	var cpus affinity.CPUs
-	for offset := 0; offset < r.CoresPerNode && role == localcluster.RoleStorage; offset++ {
-		cpus = append(cpus, index*r.CoresPerNode+offset)
+	for offset := 0; offset < r.pinnedCoreCount && role == localcluster.RoleStorage; offset++ {
+		cpus = append(cpus, index*r.pinnedCoreCount+offset)
 	}
 	return cpus.PinCommand(command...)
 }

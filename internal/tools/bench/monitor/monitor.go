@@ -104,7 +104,7 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		}
 		state := m.nodes[endpoint]
 		scrapes.Go(func() {
-			if values, err := m.scrape(ctx, endpoint); err == nil {
+			if values, err := m.Scrape(ctx, endpoint); err == nil {
 				state.update(values)
 			}
 		})
@@ -167,9 +167,9 @@ func (n *node) update(values map[string]float64) {
 	n.values = values
 }
 
-// scrape returns each counter and gauge of a node, summed over its labels. Table sizes are also
+// Scrape returns each counter and gauge of a node, summed over its labels. Table sizes are also
 // returned by kind, as "name/kind".
-func (m *Monitor) scrape(ctx context.Context, endpoint Endpoint) (map[string]float64, error) {
+func (m *Monitor) Scrape(ctx context.Context, endpoint Endpoint) (map[string]float64, error) {
 	body, err := m.fetch(ctx, endpoint.URL+"/metrics")
 	if err != nil {
 		return nil, err
@@ -194,7 +194,7 @@ func (m *Monitor) scrape(ctx context.Context, endpoint Endpoint) (map[string]flo
 // Verify returns an error unless every node answers with the metrics that Usage is made of.
 func (m *Monitor) Verify(ctx context.Context) error {
 	for _, endpoint := range m.listEndpoints() {
-		values, err := m.scrape(ctx, endpoint)
+		values, err := m.Scrape(ctx, endpoint)
 		if err != nil {
 			return err
 		}
