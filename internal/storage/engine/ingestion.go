@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -128,10 +127,7 @@ func (i *pebbleIngestion) Commit() error {
 	if err := i.finishTable(); err != nil {
 		return err
 	}
-	if err := i.engine.Sync(); err != nil {
-		return err
-	}
-	if err := i.engine.db.Ingest(context.Background(), i.paths); err != nil {
+	if err := i.engine.ingestTables(i.paths); err != nil {
 		return fmt.Errorf("ingest spans %v: %w", i.cursor.spans, err)
 	}
 	i.paths = nil // Pebble removed them

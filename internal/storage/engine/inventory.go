@@ -29,7 +29,7 @@ import (
 // An entry is saved after the sync that it describes, and dropped before its file is removed or reused. No crash
 // therefore leaves an entry that its file does not satisfy.
 const (
-	// inventoryName holds a storedInventory. It is replaced before the sync of a listed file returns.
+	// inventoryName holds a storedInventory. It is replaced before the sync of a listed file returns, except as pebble_log.go describes.
 	inventoryName = "INVENTORY"
 	// tailName holds a storedTail, which follows the open segment of the write-ahead log in place of the inventory. It is
 	// overwritten after each sync of the segment, since a record that became durable first would make a torn frame look like
@@ -98,6 +98,7 @@ type inventory struct {
 	directory          string
 	directoryBirthTime string
 	tail               vfs.File
+	updates            updateQueue // for Pebble's logs
 
 	mutex sync.Mutex // also held during a save
 	files map[string]filePrefix
@@ -243,6 +244,11 @@ func (v *inventory) start() error {
 	}
 	v.tail, err = v.fileSystem.OpenReadWrite(v.getPath(tailName), vfs.WriteCategoryUnspecified)
 	return err
+}
+
+func (v *inventory) close() error {
+	v.updates.wait()
+	return v.tail.Close()
 }
 
 func (v *inventory) syncWholeFile(name string) (filePrefix, error) {

@@ -39,6 +39,9 @@ func (s inventoryFileSystem) wrapFile(path string, file vfs.File, err error) (vf
 		return file, err
 	}
 	wrapped := inventoryFile{File: file, fileSystem: s, name: name}
+	if pebbleLogNamePattern.MatchString(name) {
+		return &pebbleLog{wrapped}, nil
+	}
 	created, isSegment := parseSegmentName(filepath.Base(name))
 	if !isSegment {
 		return &wrapped, nil
@@ -48,18 +51,28 @@ func (s inventoryFileSystem) wrapFile(path string, file vfs.File, err error) (vf
 }
 
 func (s inventoryFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	s.removeEntry(path)
+	if !pebbleLogNamePattern.MatchString(filepath.Base(path)) { // which is always new, and must not wait for a save
+		s.removeEntry(path)
+	}
 	file, err := s.FS.Create(path, category)
 	return s.wrapFile(path, file, err)
 }
 
 func (s inventoryFileSystem) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if pebbleLogNamePattern.MatchString(filepath.Base(oldPath)) {
+		return s.replacePebbleLog(oldPath, path, category)
+	}
 	s.removeEntry(oldPath)
 	file, err := s.FS.ReuseForWrite(oldPath, path, category)
 	return s.wrapFile(path, file, err)
 }
 
 func (s inventoryFileSystem) Remove(path string) error {
+	s.inventory.updates.wait() // one may add the entry
+	return s.removeWithEntry(path)
+}
+
+func (s inventoryFileSystem) removeWithEntry(path string) error {
 	s.removeEntry(path)
 	return s.FS.Remove(path)
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,12 +25,14 @@ import (
 // DefaultBlockCacheBytes is the block cache size if PebbleOptions names none.
 const DefaultBlockCacheBytes = 256 << 20
 
+const memoryTableBytes = 32 << 20
+
 // stagingDirectoryName is the subdirectory for the tables of unfinished ingestions.
 const stagingDirectoryName = "staging"
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
-	// BlockCacheBytes is the cache size for table blocks. Memtables are charged to it as well.
+	// BlockCacheBytes is the cache size for table blocks. A backlog of full memory tables is charged to it as well.
 	BlockCacheBytes int64
 	Logger          *slog.Logger
 	// Registerer, if not nil, gets the sizes of the database and of each of MeasuredSpans.
@@ -78,7 +82,7 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 	if err := e.inventory.start(); err != nil {
 		return err
 	}
-	e.closers = append(e.closers, e.inventory.tail.Close)
+	e.closers = append(e.closers, e.inventory.close)
 	if e.db, err = pebble.Open(directory, e.options); err != nil {
 		return err
 	}
@@ -96,12 +100,14 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 
 func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes int64) *pebble.Options {
 	result := &pebble.Options{
-		FS:        fileSystem,
-		CacheSize: blockCacheBytes,
+		FS: fileSystem,
+		// Pebble charges the current memory table and a spare one to the cache. Without room for them, a small cache would hold no
+		// block, and every point read would load the Bloom filters of its tables again.
+		CacheSize: blockCacheBytes + 2*memoryTableBytes,
 		Logger:    logger,
 		// A fixed version, so that a library upgrade never changes the stored format.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		MemTableSize:                32 << 20,
+		MemTableSize:                memoryTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Pebble syncs its log before it replaces a full memory table, and no batch commits meanwhile. That took 40 ms while
 		// the kernel still held the whole log.
@@ -160,6 +166,8 @@ type pebbleEngine struct {
 	stagingDirectory string
 	collector        *pebbleCollector
 	closers          []func() error // in the order of opening
+	// commitCount counts the committed batches. At least syncedCount of them are durable.
+	commitCount, syncedCount atomic.Uint64
 }
 
 func (e *pebbleEngine) Close() error {
@@ -184,10 +192,26 @@ func (e *pebbleEngine) SetCopyState(state CopyState) error { return e.inventory.
 
 func (e *pebbleEngine) GetLog() Log { return e.log }
 
-func (e *pebbleEngine) NewBatch() Batch { return &pebbleBatch{db: e.db} }
+func (e *pebbleEngine) NewBatch() Batch { return &pebbleBatch{engine: e} }
 
 // Sync relies on Pebble syncing each log file before it starts the next.
-func (e *pebbleEngine) Sync() error { return e.db.LogData(nil, pebble.Sync) }
+func (e *pebbleEngine) Sync() error {
+	defer e.inventory.updates.wait()
+	return e.db.LogData(nil, pebble.Sync)
+}
+
+// ingestTables makes the committed batches durable, and then the tables. A restore commits next to no batches, and each needless
+// sync would be a save of the inventory, for which all its regions take turns.
+func (e *pebbleEngine) ingestTables(paths []string) error {
+	if commitCount := e.commitCount.Load(); commitCount > e.syncedCount.Load() {
+		if err := e.Sync(); err != nil {
+			return err
+		}
+		e.syncedCount.Store(commitCount)
+	}
+	defer e.inventory.updates.wait() // Pebble may record the tables only in its log
+	return e.db.Ingest(context.Background(), paths)
+}
 
 func (e *pebbleEngine) NewSnapshot() Snapshot { return pebbleReader{reader: e.db.NewSnapshot()} }
 
@@ -268,13 +292,13 @@ func (i *pebbleIterator) Close() error {
 // pebbleBatch discards the errors of Pebble's write methods: only an indexed batch returns any. It holds memory only
 // while it has writes, since each region has one.
 type pebbleBatch struct {
-	db    *pebble.DB
-	batch *pebble.Batch
+	engine *pebbleEngine
+	batch  *pebble.Batch
 }
 
 func (b *pebbleBatch) getBatch() *pebble.Batch {
 	if b.batch == nil {
-		b.batch = b.db.NewBatch()
+		b.batch = b.engine.db.NewBatch()
 	}
 	return b.batch
 }
@@ -291,5 +315,6 @@ func (b *pebbleBatch) Commit() error {
 	if b.batch = nil; batch == nil {
 		return nil
 	}
+	defer b.engine.commitCount.Add(1)
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }

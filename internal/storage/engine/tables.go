@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -55,8 +54,8 @@ func (e *pebbleEngine) AddTable(pairs iter.Seq2[[]byte, []byte]) error {
 		}
 	}
 	// After an error the node stops, and the next OpenPebble removes the file.
-	if err = errors.Join(err, writer.Close(), e.Sync()); err == nil {
-		err = e.db.Ingest(context.Background(), []string{path})
+	if err = errors.Join(err, writer.Close()); err == nil {
+		err = e.ingestTables([]string{path})
 	}
 	if err != nil {
 		return fmt.Errorf("add a table: %w", err)
