@@ -132,6 +132,8 @@ func (n *Node) connectComponents() {
 		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
 	n.Pool.OwnProcessors()
+	n.BulkPool = batch.NewPool(h, max(1, tuning.WorkerCount*3/4), n.flush)
+	n.BulkPool.ExpectLongJobs()
 	n.WAL = wal.NewWriter(wal.Config{Host: h, Wake: config.LogSignal, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
 		if n.flusher.Flush(); duration > 0 {
 			metrics.syncSeconds.Observe(duration.Seconds())
@@ -285,6 +287,7 @@ func (n *Node) Stop() {
 	n.interrupt()
 	n.stopOnce.Do(func() {
 		n.Pool.Close()
+		n.BulkPool.Close()
 		n.ReadPool.Close()
 		n.Tasks.Close()
 		n.regions.Close()

@@ -8,11 +8,11 @@ type Mailbox[Event any] struct {
 	// Route is that of the handler's jobs. It may be set before the first event.
 	Route Route
 
-	pool   *Pool
 	handle func([]Event)
 	worker *Worker // that runs handle
 
 	mutex       sync.Mutex
+	pool        *Pool
 	events      []Event
 	spare       []Event
 	needsRun    bool
@@ -53,12 +53,19 @@ func (m *Mailbox[Event]) Wake() {
 }
 
 func (m *Mailbox[Event]) scheduleAndUnlock() {
-	wasScheduled := m.isScheduled
+	wasScheduled, pool := m.isScheduled, m.pool
 	m.needsRun, m.isScheduled = true, true
 	m.mutex.Unlock()
 	if !wasScheduled {
-		m.pool.AddTo(m.Route, m)
+		pool.AddTo(m.Route, m)
 	}
+}
+
+// SetPool makes the handler run on pool, from the next job that is queued.
+func (m *Mailbox[Event]) SetPool(pool *Pool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pool = pool
 }
 
 // RunBlocking is Worker.RunBlocking, for the handler.
@@ -80,9 +87,9 @@ func (m *Mailbox[Event]) RunJob(w *Worker) {
 		m.spare = events[:0]
 	}
 	m.isScheduled = m.needsRun
-	isScheduled := m.isScheduled
+	isScheduled, pool := m.isScheduled, m.pool
 	m.mutex.Unlock()
 	if isScheduled {
-		m.pool.AddTo(m.Route, m)
+		pool.AddTo(m.Route, m)
 	}
 }

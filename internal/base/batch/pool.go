@@ -47,10 +47,11 @@ func (f JobFunc) RunJob(w *Worker) { f(w) }
 
 // Pool runs jobs on as few workers as keep up. It is safe for concurrent use.
 type Pool struct {
-	host           host.Host
-	processorCount int
-	ownsProcessors bool // see OwnProcessors
-	flush          func()
+	host            host.Host
+	processorCount  int
+	ownsProcessors  bool // see OwnProcessors
+	expectsLongJobs bool // see ExpectLongJobs
+	flush           func()
 
 	unusedQueues sync.Pool // of *queue
 
@@ -97,6 +98,10 @@ func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 // OwnProcessors declares that the jobs are most of the computation of the process. The pool then uses only as many workers as
 // the process has processors at the time, and lets the other goroutines run. Call it before the first job.
 func (p *Pool) OwnProcessors() { p.ownsProcessors = true }
+
+// ExpectLongJobs declares that a job usually runs for longer than maxQueueDelay. A job then starts another worker at once, instead of
+// waiting for a running job. Call it before the first job.
+func (p *Pool) ExpectLongJobs() { p.expectsLongJobs = true }
 
 func (p *Pool) getProcessorCount() int {
 	if p.ownsProcessors {
@@ -149,7 +154,7 @@ func (p *Pool) startWorkerIfLate(now time.Duration) {
 	}
 	if runningCount := p.counts[running]; !p.isStarting && runningCount < p.getProcessorCount() && len(p.busy) < maxWorkerCount {
 		leaf := p.chooseJob(now)
-		if leaf != nil && (runningCount == 0 || leaf.getJobDelay(now) >= maxQueueDelay && !p.hasEarlyGuest(now)) {
+		if leaf != nil && (runningCount == 0 || p.expectsLongJobs || leaf.getJobDelay(now) >= maxQueueDelay && !p.hasEarlyGuest(now)) {
 			p.startWorker()
 			return
 		}

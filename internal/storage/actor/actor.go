@@ -66,6 +66,7 @@ type actor struct {
 	// source is the stopped replica of the right neighbor, from takeSource until deleteSource.
 	source          *stoppedReplica
 	activeUntil     time.Duration // see activeDuration
+	bulkUntil       time.Duration // when the actor leaves Environment.BulkPool, or 0
 	isStatusChanged bool
 }
 
@@ -117,6 +118,7 @@ func (a *actor) processBatch(events []event) (err error) {
 	for a.replica != nil && (a.leader.advance() || a.replica.Process()) { //nolint:revive // the condition does the work
 	}
 	a.flushIfDue()
+	a.leaveBulkPoolIfDue()
 	a.publishGeneration()
 	if a.isStatusChanged {
 		a.publishStatus()
@@ -329,6 +331,9 @@ func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wi
 	if prepare := command.GetPrepare(); prepare != nil {
 		a.table.Clock.ObserveTimestamp(prepare.Timestamp)
 		a.activeUntil = a.now + activeDuration
+	}
+	if isBulkWrite(command) {
+		a.enterBulkPool()
 	}
 	created, failure := a.replica.State.ApplyCommand(command)
 	if failure != nil {

@@ -34,7 +34,10 @@ type Environment struct {
 	Peers  *peer.Table
 	// Pool runs the regions, ReadPool their reads, and Tasks their long scans and syncs.
 	Pool, ReadPool *batch.Pool
-	Tasks          *host.Group
+	// BulkPool runs the reads of bulk jobs, and the regions that take large writes. Each of its jobs runs for milliseconds, during which
+	// the other pools would start no further worker, and Pool would read no connection. journal/bulk-work.md has the measurements.
+	BulkPool *batch.Pool
+	Tasks    *host.Group
 
 	Clock        *oracleclient.Clock
 	OracleClient *oracleclient.Client

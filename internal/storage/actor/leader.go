@@ -358,7 +358,8 @@ func (l *leader) SendPrepareNotice(storeID uint64, notice *wire.Message) {
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()
-	l.table.ReadPool.AddTo(batch.Route{Class: batch.Continuation, Cause: &l.readFlow}, batch.JobFunc(func(*batch.Worker) {
+	pool, route := l.chooseReadQueue(l.bulkUntil != 0)
+	pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 		if err := scan(reader); err != nil {
 			l.table.Fail(err)
 		} else {

@@ -221,11 +221,8 @@ type ignoredLock struct {
 func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) (*wire.Message, error)) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	read.isDone = true
-	route := batch.Route{Class: batch.Continuation, Cause: &l.readFlow}
-	if read.isBackground {
-		route = batch.Route{Class: batch.Background}
-	}
-	l.table.ReadPool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
+	pool, route := l.chooseReadQueue(read.isBackground)
+	pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 		answer, err := readAnswer(reader)
 		switch l.activeReads.remove(read.to); {
 		case err != nil:

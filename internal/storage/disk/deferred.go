@@ -9,8 +9,11 @@ import (
 	"github.com/readset/readset/internal/storage/engine"
 )
 
-// maxDeferredBytes bounds the time for which one flush occupies its task to about a millisecond.
-const maxDeferredBytes = 128 << 10
+// These limits bound one flush to about a millisecond. It occupies its task, and Pebble makes each later batch of any region wait for it.
+const (
+	maxDeferredBytes     = 128 << 10
+	maxDeferredPairCount = 512
+)
 
 // DeferredWrites are pairs that reach the engine with the next read or other write of their Disk, in key order. A follower reads
 // nothing, so it inserts hundreds of pairs at once, which costs less than half as much for each. journal/storage-cpu.md has the measurements.
@@ -43,7 +46,7 @@ func (w *DeferredWrites) Set(key, value []byte) {
 func (w *DeferredWrites) Put(key []byte, record Record) int { return putRecord(w, key, record) }
 
 func (w *DeferredWrites) isFull() bool {
-	return w.buffer != nil && len(w.buffer.data) >= maxDeferredBytes
+	return w.buffer != nil && (len(w.buffer.data) >= maxDeferredBytes || len(w.buffer.pairs) >= maxDeferredPairCount)
 }
 
 // moveTo keeps the order of the writes to one key.

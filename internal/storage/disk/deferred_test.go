@@ -71,3 +71,14 @@ func TestDeferredWritesAreBounded(t *testing.T) {
 	}
 	require.Len(t, readPairs(store), 2)
 }
+
+func TestManySmallDeferredWritesAreFlushed(t *testing.T) {
+	store := engine.NewMemory(host.NewSystem(), nil)
+	d := New(store)
+	for index := range maxDeferredPairCount {
+		require.Empty(t, readPairs(store))
+		d.Deferred.Set([]byte{'a', byte(index >> 8), byte(index)}, []byte("v"))
+		d.FlushUnlessDeferred()
+	}
+	require.Len(t, readPairs(store), maxDeferredPairCount)
+}
