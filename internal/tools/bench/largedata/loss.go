@@ -88,6 +88,6 @@ func (r *run) runContinuousBackup(ctx context.Context, directory string) (maxLag
 	}
 	killTime = time.Now()
 	cancel()
-	<-exitErrors // the signal
+	_ = <-exitErrors // reports the signal
 	return maxLagSeconds, killTime, nil
 }
