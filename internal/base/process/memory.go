@@ -14,11 +14,14 @@ import (
 
 const (
 	// The headroom is the garbage that accumulates between two collections. It is headroomPercent of the live heap, and at
-	// least minHeadroomBytes unless that exceeds maxHeadroomPercent.
-	headroomPercent    = 60
-	maxHeadroomPercent = 200
-	minHeadroomBytes   = 320 << 20
-	minLiveBytes       = 4 << 20 // as the runtime assumes
+	// least minHeadroomBytes unless that exceeds maxHeadroomPercent. That exception is lifted for fastAllocationTime after an
+	// adjustmentInterval that has allocated fastAllocationBytes, as in a bulk job: a small heap would be collected ten times a second.
+	fastAllocationBytes = 24 << 20
+	fastAllocationTime  = 2 * time.Second
+	headroomPercent     = 60
+	maxHeadroomPercent  = 200
+	minHeadroomBytes    = 320 << 20
+	minLiveBytes        = 4 << 20 // as the runtime assumes
 	// backstopPercent relates the runtime's own heap goal to the headroom. The runtime starts at 70% of its goal or later, so
 	// it collects only if the headroom is overrun between two measurements.
 	backstopPercent = 160
@@ -50,13 +53,14 @@ func GetDefaultBudgetBytes() (int64, error) {
 
 // memoryUsage is one measurement of the process.
 type memoryUsage struct {
-	time            time.Time
-	cpuTime         time.Duration
-	liveHeapBytes   int64
-	allocatedBytes  int64 // since the start of the process
-	collectionCount uint64
-	runtimeBytes    int64 // what the runtime counts against its memory limit
-	residentBytes   int64 // also has the program's text and the heaps of TypeScript; 0 without /proc
+	time             time.Time
+	cpuTime          time.Duration
+	liveHeapBytes    int64
+	allocatedBytes   int64 // since the start of the process
+	collectionCount  uint64
+	runtimeBytes     int64 // what the runtime counts against its memory limit
+	residentBytes    int64 // also has the program's text and the heaps of TypeScript; 0 without /proc
+	isAllocatingFast bool
 }
 
 func measureMemoryUsage() memoryUsage {
@@ -87,7 +91,10 @@ type collectorSettings struct {
 
 func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
 	liveBytes := max(usage.liveHeapBytes, minLiveBytes)
-	headroomBytes := min(max((liveBytes-m.CacheBytes)*headroomPercent/100, minHeadroomBytes), liveBytes*maxHeadroomPercent/100)
+	headroomBytes := max((liveBytes-m.CacheBytes)*headroomPercent/100, minHeadroomBytes)
+	if !usage.isAllocatingFast {
+		headroomBytes = min(headroomBytes, liveBytes*maxHeadroomPercent/100)
+	}
 	externalBytes := max(usage.residentBytes-usage.runtimeBytes, 0)
 	return collectorSettings{
 		headroomBytes: headroomBytes,
@@ -108,6 +115,7 @@ func (s collectorSettings) isCollectionDue(garbageBytes, recentBytes int64, coll
 func (m Memory) adjustCollector() {
 	maxLimitBytes, hasFixedPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") != ""
 	var current collectorSettings
+	var fastAllocationEnd time.Time
 	var previous, collected memoryUsage // the last measurement, and the first after the last collection
 	var isCollecting atomic.Bool
 	var meter idleMeter              // guarded by isCollecting
@@ -115,6 +123,10 @@ func (m Memory) adjustCollector() {
 	stepBytes := max(m.BudgetBytes/64, 1)
 	for ticker := time.NewTicker(adjustmentInterval); ; <-ticker.C {
 		wasCollecting, usage := isCollecting.Load(), measureMemoryUsage()
+		if !previous.time.IsZero() && usage.allocatedBytes-previous.allocatedBytes >= fastAllocationBytes {
+			fastAllocationEnd = usage.time.Add(fastAllocationTime)
+		}
+		usage.isAllocatingFast = usage.time.Before(fastAllocationEnd)
 		settings := m.computeSettings(usage)
 		settings.limitBytes = min(settings.limitBytes/stepBytes*stepBytes, maxLimitBytes)
 		// Each of these calls stops the world, so an unchanged setting is not repeated.

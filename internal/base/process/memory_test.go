@@ -22,6 +22,13 @@ func TestCacheGetsNoCollectorHeadroom(t *testing.T) {
 	}
 }
 
+func TestSmallHeapGetsTheFullHeadroomOnlyWhileItAllocatesFast(t *testing.T) {
+	const liveBytes = 32 << 20
+	for isAllocatingFast, expected := range map[bool]int64{false: 2 * liveBytes, true: minHeadroomBytes} {
+		require.Equal(t, expected, Memory{}.computeSettings(memoryUsage{liveHeapBytes: liveBytes, isAllocatingFast: isAllocatingFast}).headroomBytes)
+	}
+}
+
 func TestMemoryOutsideTheRuntimeLowersItsLimit(t *testing.T) {
 	for residentBytes, expected := range map[int64]int64{0: 9 * gibibyte, 3 * gibibyte: 9 * gibibyte, 5 * gibibyte: 7 * gibibyte, 20 * gibibyte: 0} {
 		settings := Memory{BudgetBytes: 10 * gibibyte}.computeSettings(memoryUsage{runtimeBytes: 3 * gibibyte, residentBytes: residentBytes})
