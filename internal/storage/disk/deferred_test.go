@@ -82,3 +82,19 @@ func TestManySmallDeferredWritesAreFlushed(t *testing.T) {
 	}
 	require.Len(t, readPairs(store), maxDeferredPairCount)
 }
+
+func TestOnlyDeferredWritesAheadOfAllOthersAreDivided(t *testing.T) {
+	for hasEarlierWrite, expectedCount := range map[bool]int{false: 2 * maxBatchPairCount, true: 0} {
+		store := engine.NewMemory(host.NewSystem(), nil)
+		d := New(store)
+		if hasEarlierWrite {
+			d.Set([]byte("b"), []byte("v"))
+		}
+		for index := range 2*maxBatchPairCount + 1 {
+			d.Deferred.Set([]byte{'a', byte(index)}, []byte("v"))
+		}
+		d.Set([]byte("c"), []byte("v"))
+		require.Len(t, readPairs(store), expectedCount)
+		require.Contains(t, readPairs(d.Flush()), "c")
+	}
+}

@@ -21,7 +21,7 @@ type Record interface {
 	UnmarshalVT(data []byte) error
 }
 
-// Disk is used by one task. Writes between two reads or commits are atomic.
+// Disk is used by one task. Writes between two reads or commits are atomic, except the deferred writes that precede all others.
 type Disk struct {
 	batch  engine.Batch
 	engine engine.Engine
