@@ -21,11 +21,12 @@ import (
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
-// JobNames lists the jobs that can follow the import, in the order in which they run.
-var JobNames = []string{"cold", "index", "check", "export", "backup", "loss", "restore", indexAfterRestoreName}
+// JobNames lists the jobs that can follow the import, in the order in which they run. The jobs that a server throttles come first,
+// since it takes the latency beside any other job for the steady one.
+var JobNames = []string{"index", "check", "export", "backup", "cold", "loss", "restore", indexAfterRestoreName}
 
 // DefaultJobNames omits the jobs that are better measured on a smaller table.
-var DefaultJobNames = []string{"cold", "index", "check", "export", "backup", "restore"}
+var DefaultJobNames = []string{"index", "check", "export", "backup", "cold", "restore"}
 
 // indexAfterRestoreName is the index build on each restored cluster, which has no claims.
 const indexAfterRestoreName = "index-after-restore"
@@ -98,7 +99,7 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	defer os.RemoveAll(r.directory)
 	defer r.stopCluster()
 	steps := []func(context.Context) error{r.prepareCluster, r.measureImport, r.measureSteadyClaims}
-	for index, job := range []func(context.Context) error{r.measureColdClaims, r.measureIndexBuild, r.measureSchemaCheck, r.measureExport, r.measureBackup, r.measureLoss, r.measureRestores} {
+	for index, job := range []func(context.Context) error{r.measureIndexBuild, r.measureSchemaCheck, r.measureExport, r.measureBackup, r.measureColdClaims, r.measureLoss, r.measureRestores} {
 		if slices.Contains(options.Jobs, JobNames[index]) {
 			steps = append(steps, r.waitForCompactions, job)
 		}
