@@ -128,7 +128,7 @@ func (n *Node) connectComponents() {
 		Host: h, Logger: config.Logger, Address: config.Address, Tuning: tuning, Metrics: metrics.regions, Engine: config.Engine,
 		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, 2*tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
 		Clock: &oracleclient.Clock{}, OracleServer: oracle.NewServer(h, n.outbox.queue),
-		Send: n.outbox.queue, SendUnmonitored: n.outbox.sendUnmonitored, GetClusterInfo: n.info.Load,
+		Send: n.outbox.queue, SendNow: n.outbox.sendNow, SendUnmonitored: n.outbox.sendUnmonitored, GetClusterInfo: n.info.Load,
 		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
 	n.Pool.OwnProcessors()

@@ -41,14 +41,23 @@ func (o *outbox) queue(address string, message *wire.Message) {
 	}
 }
 
-// sendUnmonitored sends a message at once, and causes no pings.
+// sendNow sends a message on the caller's task, ahead of those that are queued.
+func (o *outbox) sendNow(address string, message *wire.Message) {
+	o.sendThrough(o.network.Send, address, message)
+}
+
+// sendUnmonitored is sendNow, but causes no pings.
 func (o *outbox) sendUnmonitored(address string, message *wire.Message) {
+	o.sendThrough(o.network.SendUnmonitored, address, message)
+}
+
+func (o *outbox) sendThrough(send func(string, ...*wire.Message), address string, message *wire.Message) {
 	if address == o.address || o.isClosed.Load() {
 		o.queue(address, message)
 		return
 	}
 	message.ClusterId = o.getInfo().ClusterId
-	o.network.SendUnmonitored(address, message)
+	send(address, message)
 }
 
 // deliverLocal passes on what the node has sent to itself, and reports whether there was any. One task at a time calls it.

@@ -45,6 +45,8 @@ type Environment struct {
 
 	// Send queues a message for the end of the worker's batch.
 	Send func(address string, message *wire.Message)
+	// SendNow sends a message on the caller's task. One task at a time sends what is queued, so a large message would delay all of that.
+	SendNow func(address string, message *wire.Message)
 	// SendUnmonitored sends a message at once, and causes no pings.
 	SendUnmonitored func(address string, message *wire.Message)
 	GetClusterInfo  func() *wire.ClusterInfo

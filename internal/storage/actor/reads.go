@@ -229,6 +229,9 @@ func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) 
 			t.Fail(err)
 		case l.dataVersion.Load() != dataVersion:
 			t.Reply(read.to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
+		case read.isBackground:
+			answer.RequestId = read.to.RequestID
+			t.SendNow(read.to.Address, answer)
 		default:
 			t.Reply(read.to, answer)
 		}
