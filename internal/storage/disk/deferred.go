@@ -14,7 +14,7 @@ const (
 	maxDeferredBytes     = 128 << 10
 	maxDeferredPairCount = 512
 	// maxBatchPairCount divides a flush, since Pebble makes each later batch, of any region, wait until a batch is in its memory table.
-	maxBatchPairCount = 64
+	maxBatchPairCount = 128
 )
 
 // DeferredWrites are pairs that reach the engine with the next read or other write of their Disk, in key order. A follower reads

@@ -91,7 +91,7 @@ func TestOnlyDeferredWritesAheadOfAllOthersAreDivided(t *testing.T) {
 			d.Set([]byte("b"), []byte("v"))
 		}
 		for index := range 2*maxBatchPairCount + 1 {
-			d.Deferred.Set([]byte{'a', byte(index)}, []byte("v"))
+			d.Deferred.Set([]byte{'a', byte(index >> 8), byte(index)}, []byte("v"))
 		}
 		d.Set([]byte("c"), []byte("v"))
 		require.Len(t, readPairs(store), expectedCount)

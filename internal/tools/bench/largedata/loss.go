@@ -88,6 +88,6 @@ func (r *run) runContinuousBackup(ctx context.Context, directory string) (maxLag
 	}
 	killTime = time.Now()
 	cancel()
-	_ = <-exitErrors // reports the signal
+	<-exitErrors //nolint:errcheck // it reports the signal
 	return maxLagSeconds, killTime, nil
 }
