@@ -79,3 +79,46 @@ The throttle held the p99 in both cases, and smaller transactions let it admit m
 A backup has no feedback from the foreground, which is the likely cause of its miss. The throttle watches a mutation's answer and not its push. The index build ran at 367,000 rows/s on 3 million rows, and was not profiled on 30 million.
 
 `chaos --follow-changes`, with a bucket of SeaweedFS, passed twice at scale 0.01: 12 faults in all, 30 kills of the consumer and the backup, 20 restores, and no violation in 1.9 million results.
+
+## What delays the foreground
+
+The misses above were blamed on the throttle and on the backup's lack of one. Temporary timers showed where the time went. They counted every wait for a worker, flush of output, Pebble batch, sync and pause of the collector.
+
+| Cause | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| One task at a time sends a node's messages, and a reply of 1 MiB held it | On 4 cores, 104 replies added 380 ms of flushes that took over 1 ms | The worker of a bulk read sends its reply | 115 ms. A mutation beside a backup of one range took 0.07 ms longer than alone, instead of 0.77. One run each |
+| A pool starts a second worker only when another job arrives, or after 5 ms. Long jobs also ran on the thread that reads the connections | Bulk reads waited 1.7 ms for a worker | A third pool, which starts workers at once | They wait 0.19 ms, and a schema check took 10.6 s instead of 13.0. **The claim p99 did not change** beside a backup or a check. Not measured apart for index builds |
+| Pebble publishes batches in order, so a small batch waits for a large one | Beside an index build, batches of about 750 entries took 2.3 ms, and small batches 0.6 ms instead of 0.02 | Deferred rows go in batches of 128 | Not measured apart. With 64, a commit behind a large transaction in its own region waited 39 ms in the mean of 8 simulated seeds; with 128, 37 ms; before, 34 ms |
+| Pebble commits nothing while it replaces its log, which took seven syncs, five of them for the inventory | 12 to 16 ms for each full memory table on 4 cores; 10 to 19 ms [earlier](storage-cpu.md#stalls) | The inventory is saved in the background, and the next log is written after that | 4 to 7 ms on 32 cores, in five jobs |
+| A server with a small heap collected 9 times a second | The world stood still for 1.5% of an index build | The full headroom while it allocates over 240 MiB/s | Not measured apart |
+| Pebble charges its memory tables to the block cache | With `--cache-size 64MiB` no block stayed cached, and 29% of an import's storage CPU reloaded Bloom filters | The cache has room for two of them | The storage CPU of 2 million rows was 187 s, and 127 s with room for the filters. The run of 30 million rows above had half of its cache at most |
+
+An ingestion no longer syncs Pebble's log if no batch has committed since the last. An export encodes four pages at once.
+
+Ten million rows on 32 idle cores, before the changes of the first, third, fifth and sixth rows. One run each; the steady p99 was 4.7 to 8.8 ms, in 4 s.
+
+| Job | Variant | Rows/s | Claim p99, ms | Storage CPU, s |
+|---|---|---|---|---|
+| Import, without claims | | 160,000 | | 744 |
+| Schema check | Throttled, to 2.5 batches | 940,000 | 11.0 | 31 |
+| | 16 batches | 3,100,000 | 20.1 | 23 |
+| Export | | 760,000 | 11.7 | 38 |
+| Backup | To the disk of the stores | 1,200,000 | 17.9 | 38 |
+| | To memory | 1,200,000 | 17.2 | 40 |
+| Index build | Throttled, by the latency beside a backup | 650,000 | 31.1 | 256 |
+| | 16 batches | 645,000 | 30.6 | 272 |
+| | 8 batches, memory tables of 128 MiB | 550,000 | 24.3 | 265 |
+| | 16 batches of 500 rows | 405,000 | 19.8 | 409 |
+| Restore | Files of 4 MiB | 1,120,000 | | 123 |
+| | Files of 12 MiB | 1,230,000 | | 122 |
+
+Larger memory tables, smaller batches and larger files were not adopted: they cost memory, half as much CPU again, and pauses of a region of 0.5 s.
+
+**Wrong guesses.** I blamed the backup's writes to the shared disk, which the backup to memory refuted. Then the kernel's scheduler, but a spinning thread on one of 4 cores left the median at 3.1 ms.
+
+**Not built.**
+
+- A throttle for backups. A probe from the command would be compared with a read of 0.3 ms, and would slow a backup of an idle cluster. A throttle in each store would need a limit below one read.
+- An index build that sorts its entries before it writes them. Compactions and inserts into the memory table are half of its storage CPU, and sorted runs would avoid most of that. It needs scratch space on a server, and another proof for concurrent writes.
+
+**Open.** The throttle takes the latency beside a backup or an export for the steady one, so a job that starts right after one yields less.
