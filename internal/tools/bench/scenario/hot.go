@@ -63,6 +63,8 @@ type HotRow struct {
 	// Delivery runs from a write's scheduled send; its maximum is the last delivery.
 	Delivery     Latency      `json:"delivery"`
 	BystanderP99 Milliseconds `json:"bystanderP99Ms"`
+	// GeneratorLagP99 is the delay in sending the bystanders' mutations, which BystanderP99 includes.
+	GeneratorLagP99 Milliseconds `json:"generatorLagP99Ms"`
 	// Resume runs from the failure of a server.
 	Resume Latency `json:"resume"`
 	// The extra counts are above the bystanders' steady rates, and so vary around 0.
@@ -260,6 +262,7 @@ func (m *hotMeasurement) makeRow(findings *checker.Findings, steady period, verd
 	row := m.HotRow
 	row.Seconds, row.BystanderP99, row.Resume = divide(m.whole.getSeconds(), 1.0), getBystanderP99(bursts), summarize(whole.Resume)
 	row.Delivery = summarize(bursts.MergeClasses(func(class checker.Class) bool { return class.IsHub }).Delivery)
+	row.GeneratorLagP99 = summarize(bursts.GeneratorLag).P99
 	row.ExtraStorageReads = int64(getExtra(func(at snapshot) float64 { return at.usage.StorageReads }))
 	row.ExtraReruns = int64(getExtra(func(at snapshot) float64 { return at.usage.Reruns }))
 	row.ExtraCPUSeconds = divide(getExtra(func(at snapshot) float64 { return at.usage.Storage.CPUSeconds + at.usage.Servers.CPUSeconds }), 1.0)
@@ -293,11 +296,11 @@ func (r *HotReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
 	printLine(output, "%d subscribers on %d more sockets; steady bystanders: p99 %s ms, %.0f storage reads a second\n",
 		r.SubscriberCount, r.HerdSocketCount, r.SteadyP99, r.SteadyStorageReadsPerSecond)
-	header := "times in ms\twrites\tseconds\tdelivery p50\tlast delivery\tbystander p99\tresume p99\textra reads\textra re-runs\textra CPU seconds"
+	header := "times in ms\twrites\tseconds\tdelivery p50\tlast delivery\tbystander p99\tgenerator lag p99\tresume p99\textra reads\textra re-runs\textra CPU seconds"
 	writeTable(output, header, func(table io.Writer) {
 		for _, row := range r.Rows {
-			printLine(table, "%s %s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%d\t%d\t%.2f", row.Result, row.Variant, row.WriteCount, row.Seconds,
-				row.Delivery.P50, row.Delivery.Max, row.BystanderP99, row.Resume.P99, row.ExtraStorageReads, row.ExtraReruns, row.ExtraCPUSeconds)
+			printLine(table, "%s %s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%.2f", row.Result, row.Variant, row.WriteCount, row.Seconds,
+				row.Delivery.P50, row.Delivery.Max, row.BystanderP99, row.GeneratorLagP99, row.Resume.P99, row.ExtraStorageReads, row.ExtraReruns, row.ExtraCPUSeconds)
 		}
 	})
 	r.Verdict.writeText(output)
