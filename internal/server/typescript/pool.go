@@ -15,6 +15,8 @@ const (
 	// surplusCheckInterval is the time for which a VM beyond that limit may stay unused. On a cold cache, hundreds of runs end at each
 	// answer of storage, and as many start. A new VM costs as much as ten runs.
 	surplusCheckInterval = 500 * time.Millisecond
+	// maxSharedCount exceeds the concurrent runs of a module that keeps about one processor busy.
+	maxSharedCount = 4
 )
 
 // instancePool holds the idle VMs of a module. It is safe for concurrent use.
@@ -24,7 +26,10 @@ type instancePool struct {
 	// idle returns the VM that is most likely in this processor's cache, and drops those that stay idle.
 	idle sync.Pool
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// shared has the idle VMs that any processor finds and no collection drops, newest last. With idle alone, a module with few
+	// runs would create a VM for each processor, and again after every other collection.
+	shared  []*instance
 	surplus []*instance // the idle VMs beyond limitBytes, newest last
 	// unusedCount is the number of the first VMs of surplus that have been idle since the last check.
 	unusedCount    int
@@ -54,7 +59,11 @@ func (p *instancePool) take() *instance {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if last := len(p.surplus) - 1; last >= 0 {
+	if last := len(p.shared) - 1; last >= 0 {
+		taken, p.shared[last] = p.shared[last], nil
+		p.shared = p.shared[:last]
+		taken.idleShare.set(0)
+	} else if last := len(p.surplus) - 1; last >= 0 {
 		taken, p.surplus[last] = p.surplus[last], nil
 		p.surplus, p.unusedCount = p.surplus[:last], min(p.unusedCount, last)
 	}
@@ -73,6 +82,9 @@ func (p *instancePool) release(released *instance) {
 	}
 	byteCount := int64(released.vm.GetResidentBytes())
 	totalBytes := released.idleShare.set(byteCount)
+	if totalBytes <= p.limitBytes && p.tryShare(released) {
+		return
+	}
 	if totalBytes <= p.limitBytes || totalBytes <= byteCount*int64(runtime.GOMAXPROCS(0)) {
 		p.idle.Put(released)
 		return
@@ -82,6 +94,16 @@ func (p *instancePool) release(released *instance) {
 	defer p.mutex.Unlock()
 	p.surplus = append(p.surplus, released)
 	p.armCheck()
+}
+
+func (p *instancePool) tryShare(released *instance) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hasCapacity := len(p.shared) < maxSharedCount
+	if hasCapacity {
+		p.shared = append(p.shared, released)
+	}
+	return hasCapacity
 }
 
 func (p *instancePool) armCheck() {

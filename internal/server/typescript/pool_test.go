@@ -79,12 +79,27 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 			return len(pool.surplus) == 0
 		}, 10*time.Second, 10*time.Millisecond)
 		require.Positive(t, pool.idleBytes.Load(), "every VM was closed")
+		pool.mutex.Lock()
+		idleCount, pool.shared = len(pool.shared), nil
+		pool.mutex.Unlock()
 		for pool.idle.Get() != nil { // drops them, as a collection does
 			idleCount++
 		}
 		require.Less(t, idleCount, limitBytes>>20)
 		require.Eventually(t, func() bool { runtime.GC(); return pool.idleBytes.Load() == 0 }, 10*time.Second, 10*time.Millisecond)
 	}
+}
+
+func TestCollectionsLeaveAModuleItsVMs(t *testing.T) {
+	app := newTestApp(t, `export const get = query({ args: {}, handler: ({ db }) => db.get("loads", "a") });`)
+	get := app.findFunction("app:get").(*boundFunction)
+	runStalledQueries(t, get, maxSharedCount)
+	first := slices.Clone(get.instances.shared)
+	require.Len(t, first, maxSharedCount)
+	runtime.GC()
+	runtime.GC()
+	runStalledQueries(t, get, maxSharedCount)
+	require.Equal(t, listAddresses(first), listAddresses(get.instances.shared))
 }
 
 func listAddresses(instances []*instance) (addresses []string) {
