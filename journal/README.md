@@ -116,6 +116,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The transport between nodes](transport.md)
 - [The TypeScript client](typescript-client.md)
 - [Running TypeScript functions fast](typescript-runtime.md)
+- [Cheaper joins in TypeScript](typescript-joins.md)
 - [Traces of TypeScript queries](typescript-traces.md)
 - [What a server pays for the commits that it does not read](unread-commits.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)

@@ -6,6 +6,7 @@
 
 **Cause.** Those runs fill the admission window until their permits expire, or the failure is detected.
 
-**Not fixed.** Until then a lost region looks like slow storage, which the window must protect. A window for each region cannot be applied, since a run's keys are not known before it starts.
+**Not fixed.** Until then a lost region looks like slow storage, which the window must protect. Since [first runs end at a miss](../first-runs.md), their keys are known before they wait, and a run could give up its permit if its region has been silent for 50 ms. That needs a second, shorter
+definition of a stall, and a queue for each region that its first answer releases. On a round trip above that threshold, every queued first run would make an attempt and then be parked. That was judged too much for one delay that is within the promise.
 
 **Test.** `TestKnownIssueUncachedQueryWaitsUntilALostRegionIsDetected`, which is expected to fail.
