@@ -3,8 +3,10 @@ package typescript
 import (
 	"cmp"
 	"encoding/json"
+	neturl "net/url"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/nlnwa/whatwg-url/url"
 	"golang.org/x/net/idna"
@@ -40,8 +42,9 @@ func newURLParser() url.Parser {
 	return url.NewParser(
 		url.WithPreParseHostFunc(func(parsed *url.Url, host string) string {
 			converted = ""
-			domain, err := domainProfile.ToASCII(host)
-			if err != nil || !parsed.IsSpecialScheme() || strings.Contains(host, "%") || !strings.Contains(domain, "xn--") {
+			decoded, _ := neturl.PathUnescape(host) // empty after a malformed escape, which the library refuses
+			domain, err := domainProfile.ToASCII(decoded)
+			if err != nil || !parsed.IsSpecialScheme() || !utf8.ValidString(decoded) || strings.Contains(decoded, "%") || !strings.Contains(domain, "xn--") {
 				return host
 			}
 			converted = domain
@@ -120,7 +123,7 @@ func (i *instance) newURLComponents(parsed *url.Url) (quickjs.Value, error) {
 
 func formatOrigin(parsed *url.Url) string {
 	if parsed.Scheme() == "blob" {
-		if inner, err := url.Parse(parsed.Pathname()); err == nil && (inner.Scheme() == "http" || inner.Scheme() == "https") {
+		if inner, err := newURLParser().Parse(parsed.Pathname()); err == nil && (inner.Scheme() == "http" || inner.Scheme() == "https") {
 			parsed = inner
 		}
 	}

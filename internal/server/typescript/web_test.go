@@ -25,6 +25,7 @@ func TestWebGlobalsMatchNode(t *testing.T) {
 		`try { new URL("a"); } catch (error) { return [error instanceof TypeError, error.code, error.message]; }`,
 		`return [{ a: 1, b: null }, [["a", 1], ["a", 2]], new Map([[1, 2]]), new URLSearchParams("a=b"), undefined].map((from) => String(new URLSearchParams(from)));`,
 		`return new URLSearchParams([["a"]]);`,
+		`return ["blob:https://é_a/", "https://%C3%A9_a", "https://é%2Fa", "https://é%25", "https://é%", "https://é%ff", "https://é%3A1"].map((url) => URL.canParse(url) && new URL(url).origin);`,
 		`return [...new URLSearchParams("%EF%BB%BFa=%2B+%00%4&%F0%9F%98%80=%zz%&é=😀+%41&c=%F0%9F%41%ed%a0%80")];`,
 		`const seen = []; new URLSearchParams("a=1&b").forEach((value, name) => seen.push(name, value)); return seen;`,
 		`try { atob("*"); } catch (error) { return [error instanceof DOMException, error instanceof Error, error.name, error.code]; }`,
