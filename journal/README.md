@@ -100,6 +100,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The server's profile after patching](server-profile.md)
 - [The collector and the tail latency of a server](collector-cost.md)
 - [Shapes beyond the benchmark](shapes.md)
+- [Clients that share a link](shared-links.md)
 - [Leaving a silent server](silent-servers.md)
 - [Bugs found by the simulation](simulation-findings.md)
 - [Deterministic simulation](simulation.md)

@@ -21,4 +21,4 @@ A `move` behind one URL started an urgent race too, and a slow server then got 1
 
 **Left.** The ten dials of a silence stay. With one for each step, 1 in 4,000 clients of four servers would reach the paused one six times, and miss 2 s by a second.
 
-**Tests.** `TestDialsOfASilenceOutlastItsConnection`, `TestShortSilenceOnASlowPathCostsNoDial`, `TestRepeatedSilencesOfABusyProxyCostOneRaceInTenSeconds`; silence.test.ts, "the dials of a silence outlast its connection".
+**Tests.** `TestDialsOfASilenceWaitForABusyServer`, `TestShortSilenceOnASlowPathCostsNoDial`, `TestRepeatedSilencesOfABusyProxyCostOneRaceInTenSeconds`; silence.test.ts, "the dials of a silence wait for a busy server". [shared-links.md](../shared-links.md) has since replaced the race that outlasted its connection.
