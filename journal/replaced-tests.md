@@ -114,3 +114,18 @@ The assertions of these tests are unchanged.
 
 One assertion did change. `TestLargeRequestsAndResults` once got `stale` before its result of 8 MiB, in a run of 5 s under the race detector on
 saturated cores. It now accepts one such notice, and only more than a second after the write.
+
+## Audit of the tests that the scheduler and the moves changed
+
+A model that wrote none of these tests broke the product on purpose, in one line at a time. Six breakages passed, and each now fails.
+
+| Test | Breakages that it caught | That it missed | Now |
+|---|---|---|---|
+| The move off a slow link | The link's delay is ignored | A slow link alone, or a late frontier alone, moves clients | `TestFeedIsLateOnlyWithBothALateFrontierAndASlowLink` |
+| `TestStreamAndLogEqualTheHistoryUnderFaults`, with a shared row | A group keeps only its last version | | Unchanged. It is stricter in content, but its mutations no longer commit independently. The simulation's `change-log-under-changes` has such writers |
+| Five scheduler tests that wait after `Close` | `Close` removes nothing (four of them); a closed subscription gets a push (the fifth) | | Unchanged. The wait takes no virtual time |
+| `TestWritesThatInvalidateVeryManyQueriesCoalesce` | A herd is not paced | | Unchanged |
+| `TestRunContinuesWhileStorageAnswersAndItHasASubscriber` | An answer of storage does not restart the timeout | A run without subscribers never ends. The closed query now ended at its first miss | It closes the subscription while its run waits |
+| `TestMassReconnectOnSlowStorageYieldsToOtherWork` | A window of 136 instead of 128; a suspended run takes no permit | A run that cannot be suspended takes no permit. No test of the scheduler saw that | It covers both kinds of run |
+| Job fairness | Jobs have no cap, or the wrong one | All functions share one flow | `TestLongJobsOfOneFunctionDelayNoOtherFunction`. `TestLongJobsStartInTheOrderOfTheirTimes` restores the check of the deleted gate's order |
+| Moves after a stopped feed | A rate of moves that is 10% lower | A larger `LateDelay`, since the bound was a multiple of it | The bound is 1.5 s. It stays weaker than the former 1 s, which now holds only for a server in a minority: a [higher rate](stable-moves.md) overran the targets |

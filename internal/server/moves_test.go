@@ -14,13 +14,14 @@ import (
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/membership"
 	"github.com/readset/readset/internal/server/servertest"
 )
 
-// slowLinkStore holds back the lowest frontier of one server, and reports a slow link to a storage node.
+// slowLinkStore holds back the lowest frontier of one server while isHeld, and reports a slow link to a storage node while isSlow.
 type slowLinkStore struct {
 	*kvtest.Store
-	isSlow atomic.Bool
+	isHeld, isSlow atomic.Bool
 }
 
 type heldFrontier struct {
@@ -34,7 +35,7 @@ func (s *slowLinkStore) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) 
 	var minimum kv.Timestamp
 	s.Store.Follow(from, func(update *kv.FeedUpdate) {
 		held := *update
-		if update.Frontier != nil && s.isSlow.Load() {
+		if update.Frontier != nil && s.isHeld.Load() {
 			held.Frontier = heldFrontier{update.Frontier, minimum}
 		} else if update.Frontier != nil {
 			minimum = update.Frontier.GetMinimum()
@@ -77,6 +78,26 @@ func TestClientLeavesAServerWhoseFrontierWaitsForASlowLink(t *testing.T) {
 	defer connected.Close()
 	require.Eventually(t, isConnected.Load, testTimeout, time.Millisecond)
 
+	store.isHeld.Store(true)
 	store.isSlow.Store(true)
 	require.Eventually(t, hasMoved.Load, testTimeout, time.Millisecond)
+}
+
+// A region that is late for all servers, or a slow link that delays no push, is no reason to move.
+func TestFeedIsLateOnlyWithBothALateFrontierAndASlowLink(t *testing.T) {
+	t.Parallel()
+	config := newVersionConfig(t, "1")
+	store := &slowLinkStore{Store: config.Store.(*kvtest.Store)}
+	config.Store = store
+	running := servertest.Start(t, config)
+	require.NoError(t, running.WaitUntilReady(t.Context()))
+	store.isSlow.Store(true)
+	require.Eventually(t, func() bool { return running.MeasureDelays().Feed < membership.LateDelay }, testTimeout, time.Millisecond)
+
+	store.isSlow.Store(false)
+	store.isHeld.Store(true)
+	require.Eventually(t, func() bool {
+		delays := running.MeasureDelays()
+		return delays.Load >= membership.LateDelay && delays.Feed < delays.Load/2
+	}, testTimeout, time.Millisecond)
 }

@@ -93,8 +93,10 @@ func (f *fixture) startRunner(store kv.Store) (stop func()) {
 }
 
 // newJobWrite returns the write that schedules insertRow for now.
-func newJobWrite(prefix string) kv.Pair {
-	job := &jobstore.Job{ID: jobstore.NewID(time.Now(), uuid.New()), State: jobstore.Pending, Function: "insert", Arguments: fmt.Appendf(nil, "%q", prefix)}
+func newJobWrite(prefix string) kv.Pair { return newNamedJobWrite("insert", prefix) }
+
+func newNamedJobWrite(functionName, prefix string) kv.Pair {
+	job := &jobstore.Job{ID: jobstore.NewID(time.Now(), uuid.New()), State: jobstore.Pending, Function: functionName, Arguments: fmt.Appendf(nil, "%q", prefix)}
 	return jobstore.ListWrites(nil, job)[0]
 }
 
@@ -129,6 +131,46 @@ func TestLongJobsTakeTurnsInTheFairQueue(t *testing.T) {
 		require.Zero(f, <-waitTime)
 		time.Sleep(jobCount * runTime) // the last jobs wait for longer than the timeout of a transaction
 		require.Equal(f, jobCount, f.countRows("xRead"))
+	})
+}
+
+func TestLongJobsOfOneFunctionDelayNoOtherFunction(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			if string(call.Arguments) == `"slow"` {
+				time.Sleep(time.Second)
+			}
+			return insertRow(call)
+		}
+		f.startRunner(f.store)
+		for range 20 {
+			f.store.Write(newJobWrite("slow"))
+		}
+		time.Sleep(2500 * time.Millisecond)
+		f.store.Write(newNamedJobWrite("other", "fast"))
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(f, 1, f.countRows("fast"))
+	})
+}
+
+func TestLongJobsStartInTheOrderOfTheirTimes(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const jobCount, runTime, concurrency = 20, time.Second, processorCount / 2
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			time.Sleep(runTime)
+			return insertRow(call)
+		}
+		f.startRunner(f.store)
+		for index := range jobCount {
+			f.store.Write(newJobWrite(fmt.Sprintf("x%02d", index)))
+			time.Sleep(10 * time.Millisecond)
+		}
+		for index := range jobCount {
+			if index%concurrency == 0 {
+				time.Sleep(runTime)
+			}
+			require.Equal(f, 1, f.countRows(fmt.Sprintf("x%02d", index)), "job %d", index)
+		}
 	})
 }
 

@@ -37,7 +37,7 @@ func cutOff(elapsed time.Duration) Sample {
 }
 
 func TestServerWhoseFeedStopsMovesAllClientsInTimeToResume(t *testing.T) {
-	_, remainingCount := runBalancer(new(Balancer), 3*LateDelay, &View{Leases: []Lease{{}}}, true, stopFeed)
+	_, remainingCount := runBalancer(new(Balancer), 1500*time.Millisecond, &View{Leases: []Lease{{}}}, true, stopFeed)
 	require.Zero(t, remainingCount)
 }
 

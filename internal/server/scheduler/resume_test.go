@@ -32,13 +32,24 @@ func countResults(recorders []*recorder) (count int) {
 
 // The first runs take 6 s together, at the smallest admission window.
 func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
+	t.Run("runs that end at a miss", func(t *testing.T) { checkMassReconnect(t, getValue) })
+	t.Run("runs that wait for storage", func(t *testing.T) {
+		checkMassReconnect(t, func(call *function.Call) (function.Outcome, error) {
+			call.GetLogger().Info("started") // so the run cannot be repeated
+			return getValue(call)
+		})
+	})
+}
+
+func checkMassReconnect(t *testing.T, body func(*function.Call) (function.Outcome, error)) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["resumed"] = &functiontest.Function{Body: body}
 		const windowSize, readDelay = 128, 200 * time.Millisecond
 		existing := f.subscribe(newRequest("get", "a"))
 		f.store.readDelay.Store(int64(readDelay))
 		var resumed []*recorder
 		for index := range 30 * windowSize {
-			resumed = append(resumed, f.subscribe(newResumedRequest("get", strconv.Itoa(index))))
+			resumed = append(resumed, f.subscribe(newResumedRequest("resumed", strconv.Itoa(index))))
 		}
 		invalid := f.subscribe(newResumedRequest("missing", ""))
 		for index := range 20 {
