@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"github.com/readset/readset/internal/protocol"
 )
@@ -253,6 +254,13 @@ func (s *modelSession) scheduleHeartbeat() {
 	})
 }
 
+// newFrameReader returns the unmasked payload of segment. Each write of a client is one frame.
+func newFrameReader(segment []byte) io.Reader {
+	source := bytes.NewReader(segment)
+	header, _ := ws.ReadHeader(source)
+	return wsutil.NewCipherReader(source, header.Mask)
+}
+
 func (s *modelSession) handleSegment(segment []byte) {
 	switch {
 	case s.isPaused():
@@ -272,8 +280,8 @@ func (s *modelSession) handleSegment(segment []byte) {
 		s.scheduleHeartbeat()
 	default:
 		var unchanged []protocol.Response
-		frame, _ := ws.ReadFrame(bytes.NewReader(segment)) // each write of a client is one frame
-		for line := range bytes.Lines(ws.UnmaskFrame(frame).Payload) {
+		payload, _ := io.ReadAll(newFrameReader(segment)) // the segment is in memory
+		for line := range bytes.Lines(payload) {
 			var request protocol.Request
 			switch _ = json.Unmarshal(line, &request); request.Type { // a close frame has no type
 			case protocol.TypePing:
