@@ -182,3 +182,51 @@ A frontier's lag now counts as the server's own delay up to the round trip of it
 mutation outage from 9.3 to 3.0 s. Relaying around a slow link would move no client, but a busy node answers late on every path; that was not built.
 
 One default `chaos` round at bd852bb6, on 32 cores that waited 366 s for their host in 371 s, had no violation in 4.1M results, and **missed one bound:** 10 s after `overload`, the delivery p99 was 249 ms, against 100. The cause is not known.
+
+## After the stale hang-ups
+
+bugs/stale-hang-up-pins-a-client.md ended the 10 s of `isolate-zone`, and slow-servers.md has the changes for slow servers. Each cell has two runs on 32 cores, with the flags of docs/guarantees.md but `--warmup 2s`, and a log of each plan.
+The second run also has the clients' backoff across races, cheaper tokens, and no repeated `move` on congested sockets. The runs waited 2 to 4 s for the host, but the second of the first four rows 37 s.
+The runs with server faults had 3,159 to 64,595 violations, whose kinds were not kept, and those with slow faults none.
+
+| Fault | Worst push before | After | Mutation outage | Dials for each client |
+|---|---|---|---|---|
+| `pause-server` | 1.75 to 2.42 | 1.70, 1.88 | 1.28, 1.48 | 1.0, 1.1 |
+| `isolate-server` | 2.49 to 2.83 | **2.48, 2.33** | 1.59, 1.67 | 1.3, 1.2 |
+| `kill-server` | 3.08 to 3.16 | **2.58, 2.42** | 1.32, 1.47 | 1.5, 1.6 |
+| `isolate-zone`, with 18,400 and 31,000 clients | 10.15 to 10.45 | **4.50, 6.31** | 2.25, **4.02** | 1.8, 2.3 |
+| Behind HAProxy: `pause-server` | 3.34 | **2.26, 2.64** | 1.90, 2.27 | 2.1, 2.8 |
+| `isolate-server` | 8.65 | **2.65, 3.36** | 2.22, **3.21** | 1.6, 2.5 |
+| `kill-server` | 5.93 | **3.37, 3.32** | 2.69, 2.42 | 2.9, 2.8 |
+| `slow-cpu-server` | 5.48 | **3.74, 3.41** | 3.76, 3.25 | 2.1, 1.9 |
+| `slow-link-server` | 6.70 | **5.60, 4.32** | 7.20, 3.91 | 3.6, 2.4 |
+
+Which servers the first three faults take is random, so the zone may then hold half of the clients or nearly all.
+
+### HAProxy
+
+Wrong guess: that dials to the isolated server hung. It refused them at once. Its clients left at a steady 550 a second while the other servers were idle, and HAProxy's log had the same response time of 1 to 2 s for every server:
+the benchmark's proxies had one thread each, which was always runnable. **So much of the gain above is that of a better provisioned proxy,** and the other part, the faster checks, was run apart only at small scale.
+Each cell is the worst push of one run of `isolate-server` on 6 nearly saturated cores:
+
+| Threads, `tune.maxaccept`, checks | Scale 0.02 | Scale 0.01 |
+|---|---|---|
+| 1, default, every 2 s | 9.8, 11.6 | |
+| 1, unlimited, every 250 ms | 54, in a collapse that began with `pause-server` | |
+| 1, 32, every 250 ms | | 9.6, 5.6 |
+| 1, default, every 250 ms | | 1.9 |
+| 3, default, every 250 ms (chosen) | | 1.2 |
+
+The default of few accepts for each round of events is admission control: with more, forwarding falls behind, and clients take that for silence. The checks removed an isolated server after 0.5 s, and a killed one after 0.2 s.
+With them and `leastconn`, one run at scale 0.01 had 4.6 s for `slow-cpu-server`, against 7.2 s before, 0.9 s for `isolate-server` and 2.1 s for `pause-server`.
+
+### The cost of a reconnect
+
+Every token made its worker block, in case a provider's keys had to be fetched. That flushed the pool's batches and switched workers. Only a fetch does so now. `BenchmarkReconnect`, which includes the client, took 418, 386 and 351 µs of CPU
+before, and 391, 350 and 348 µs after, alternately. In its profile the server's handshake is 17% and the token 8%, mostly in system calls. Writing the handshake's response together with `hello` would save one packet of about twelve, and was not built.
+Six first runs cost about 800 µs, so the accept path cannot bring `kill-server` within 2 s.
+
+### Recovery from `overload`
+
+The miss above did not recur in six runs of `--faults overload` alone: three at scale 0.02 side by side on 10 idle cores each, and three on 6 busy cores. On the idle cores the delivery p99 of each second was at most 54 ms from the second second after the overload.
+On the busy ones, single seconds reached 223 ms long after it, and 168 ms around its start. That suggests the host's stalls and not a backlog, but the run that missed kept no timeline.

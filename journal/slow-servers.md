@@ -49,3 +49,30 @@ After its first late period, no fault of `slow-node` had a push over 2 s late, i
 - With the cluster on 2 cores at six times the load, no server shed a client, but 1,319 clients reconnected, presumably from a server that seemed [silent](silent-servers.md).
   Ten seconds after that overload the p99 delivery was 138 ms, against a bound of 100. At three times the load on 6 cores, and without a region's majority, nobody moved.
 - A slow storage node is no reason to move, and delayed single mutations by up to 12 s.
+
+## After stable moves
+
+At 34,000 clients, `slow-cpu-server` took 5.5 s and `slow-link-server` 6.7 s. A log of each plan at scale 0.02 showed five causes:
+
+| Cause | Change |
+|---|---|
+| On a slow link the frontier lagged 2 to 4 s, but only the link's round trip of 0.5 to 0.7 s counted, so the server seemed barely late | Four round trips count. A target must still show a frontier within 0.2 s |
+| A starved server needs 0.2 to 0.5 s for each round of the credit, and a second sample at once after a late one spent that credit | Credit grows with the interval, if two in a row were long. The next sample waits a full interval |
+| One goroutine wrote the `move` lines, and shared the CPU quota with all workers: 941 lines took 1.1 s | The pool shares those writes, in the class of heartbeats |
+| Clients were picked at random, so most lines went to those that already had one on its way | Those not asked within 2 s come first |
+| Each client was asked again every 200 ms: three to five lines for each push | Every 400 ms, and not while its socket has unacknowledged output |
+
+The changes were not run apart, but for the last half row; failover-runs.md has the results. The delay of a starved server also rises in steps, and each step down looks like a recovery, which drops the credit.
+Every remedy for that made the model of stable-moves.md overrun its targets. Cells are the highest delay of the other servers in seconds, with one of four slow at a utilization of 0.8 and of 0.9, for three seeds:
+
+| Option | At 0.8 | At 0.9 |
+|---|---|---|
+| Before, and the chosen changes | 0.7, 0.5, 0.7 | 0.6, 0.5, 0.5 |
+| Credit lasts for a second after a departure | 2.0, 2.1, 1.4 | 1.5, 1.7, 1.6 |
+| The same with 128 for each departure | 1.6, 0.9, 2.2 | 1.0, 1.7, 1.6 |
+| Credit outlasts only an apparent recovery | 1.4, 0.5, 1.9 | 0.6, 0.5, 0.5; it failed the test of common load |
+| Credit grows with a single long interval | 0.7, 0.5, 0.7 | 0.6, 0.5, 0.5; it failed that test too, by a little |
+
+**The bound of 2 s is out of reach of `move` lines at this size.** 8,500 of them take about half a second of the whole quota of `slow-cpu-server`, after 1.2 s to become late and two rounds of credit.
+On a link of 8 Mbit/s, two packets for each of 11,000 clients take over 4 s. Only silence costs nothing: a shedding server could stop writing, and its clients would leave within 1.3 s as from a paused one.
+That was not built, since a client that leaves a silent server takes any target, which is the feedback that stable-moves.md removed.
