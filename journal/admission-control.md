@@ -235,14 +235,22 @@ A long path and a queue look alike until the window changes. Each design below r
 | Path delay, at half of the capacity | Refusals in 40 s before | After |
 |---|---|---|
 | Up to 120 ms | 0 | 0 |
-| 125, 150, 200, 300 ms | 73,500, 110,818, 157,212, 223,868 | 0 |
-| 400 ms | 225,688 | 293,812 in 44 s |
+| 125, 150, 200 ms | 73,500, 110,818, 157,212 | 0, also at 230 ms |
+| 300 ms | 223,868 | 286,333 in 44 s, since drains end the bursts that enlarged the window |
 | Exponential, with a mean of 160 ms | 222,224 | 0 |
 
-In overload on a path of 150 ms, goodput rose from 50-84% to over 83%, and on one of 300 ms from 29-41% to 73% or more. The earlier figures are with storage of a constant speed.
+In overload on a path of 150 ms, goodput rose from 50-84% to over 83%. On one of 300 ms it fell from 29-41% to 21%. The earlier figures are with storage of a constant speed.
 
 The target's bound was 600 ms at first, which also carried the path of 400 ms. But 10 of 100 seeds of `storage-overload` then had a stale subscription. Their storage is so slow that the smallest windows queue for 290 ms.
-Taken for the base, that led to a queue of over 500 ms, where commits time out and are sent again, and it grew to 1.5 s. My model has no timeouts. With 350 ms, the longest queue of 42 seeds was 307 to 646 ms.
+Taken for the base, that led to a queue of over 500 ms, where commits time out and are sent again, and it grew to 1.5 s. My model has no timeouts. With 350 ms, which carried 300, the longest queue of 42 seeds was 307 to 646 ms, and 5 of 400 seeds
+still failed. So the bound is 250 ms. Longer paths need a timeout of commits that follows the queue. The queues in the first table are those of a bound of 600 or 800 ms.
 
 **Costs.** An overload that storage limits starts with up to 8 s of commits that take 200 ms instead of 120. A target of twice the base made another caller wait 302 ms then, so it is 50 ms less.
 First runs keep the lowest target: their latency includes the server's own processors, and a larger window delayed the mutations beside a mass resume.
+
+**On real processes.** With the bound of 350 ms, `overload --scale 0.1` on 8 cores, for 25 s, had a goodput of 195% at twice the capacity, and a push delay p99 of 0.54 s. At five times it **missed its bound with 76%,** at 1.19 s,
+while clients reconnected 61,464 times and the generator lagged by 0.9 s. Another cluster shared the disk, and the run had no control, so the cause is not known. As a precaution, a server now drops its base while late updates
+keep mutations out in most periods: its own processors are then the queue.
+
+The delivery p99 of 249 ms [after the fault `overload`](failover-runs.md) is unlikely to come from admission: three times scale 0.02 does not overload 32 cores. At six times scale 0.01 on 5 cores, each second's p99 was under 60 ms from the
+second after the end. The window of that check has about one write to the hub, whose deliveries exceed 1% of all, so one stall of the host suffices. That was not shown.

@@ -80,3 +80,24 @@ At a9375014, with that change and gentler collections, one run with 12 claims on
 
 Three runs of that commit at a 2 ms round trip had 24 / 45, 28 / 56 and 23 / 39 ms, against the earlier 17 to 18 / 22 to 30. They shared their disk with `chaos` and `neighbor`, and the host withheld 2.4 cores.
 So they neither show the target, nor rule out a regression. That needs a run by itself.
+
+## One claim on quiet cores, step by step
+
+Throw-away traces of 283 claims at scale 0.1 on 32 idle cores. Times are from the winner's scheduled send, as medians weighted by the claim's boards, of which there are 813. The run had a claim p50 / p99 of 7.5 / 20.6 ms.
+
+| Event | ms |
+|---|---|
+| The generator sends | 0.23 |
+| The server starts the function | 0.62 |
+| It sends the prepares, to three regions | 0.98 |
+| The last region has its locks | 1.49 |
+| The last has its timestamp | 2.35 |
+| The last is durable; a sync takes 0.52 | 3.99 |
+| The server has all answers | 4.35 |
+| The first board is written; the median; the last | 4.95; 6.09; 8.10 |
+| The generator has the first board; the median; the last | 5.59; 7.50; 9.37 |
+
+No step waits for a timer or a tick. The path has about ten hops, each a wake-up of 0.15 to 0.4 ms, and most steps wait for the slowest of three regions. A third of the time follows the commit: 1.1 ms of writes, and 1.4 ms in
+the generator. At scale 0.01 on 5 cores the server answered after about 2 ms, and the rest of the 9 ms was the fan-out. So the floor of two syncs is not that of this measure.
+
+That run started a second worker after 30 µs instead of 200. Its control, on the same machine while the host withheld 6 cores, had 19 / 63 ms. So the gain is not shown, and the setting stays.

@@ -68,6 +68,8 @@ The servers took 700 to 800 µs in those runs, so they decide the capacity.
 | All data in one region | 194 against 269 | One leader bounds the cluster |
 | A log with `O_DIRECT` and `O_DSYNC` | Six writers on one disk: 324 µs and 62 µs of CPU a sync, against 330 and 80 | 1 to 3% does not justify a second write path |
 | Prompt appends to one follower only | Not built | It would save two frames of an entry, but a commit then waits for that follower, and not for the faster of two |
+| One request for timestamps in flight instead of four, and no compression in level 0 | At scale 0.14: 272 µs and a claim p99 of 218 ms, between controls of 253 and 267 µs, with 1,417 and 74 ms. Another cluster shared the disk | No gain |
+| A timer slack of 1 ms for the runtime's monitor thread alone | Not built. That thread has 8% of a node's CPU, and 29% of its context switches, at 4,000 commits a second on 3 cores | Setting another thread's slack needs `CAP_SYS_NICE`, and the threads that it starts inherit the value |
 
 ## Stalls
 
@@ -89,3 +91,6 @@ Three alternating runs at `--rate-factor 6` on a busy machine, with and without 
 
 On saturated cores: compactions and flushes 13 to 22%, frames 19%, Raft and applying 8%, the log 8%, prepares 7%, the scheduler 8%. Allocation, with 165 objects a commit, is 8% across those.
 Reads and lookups still run on a second pool, at the cost of a wake-up each.
+
+At 4,000 commits a second on 3 saturated cores, a commit took 265 to 303 µs of storage, with 1.2 frames from storage nodes and 0.7 from servers, 0.18 syncs, 3.1 context switches and 156 allocations. No caller has over 8% of the allocation time.
+The storage client, the mesh and the transport were about 13% of a server's CPU, a third of that in writes to sockets.

@@ -50,7 +50,7 @@ func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
 		return hasCapacity // at the lowest target, since nothing else keeps first runs from delaying updates
 	}
 	isAdmitted := hasCapacity && p.getUpdateDelay(now) <= maxUpdateDelay
-	window.hasBacklog = window.hasBacklog || !isAdmitted
+	window.hasBacklog, window.isBusy = window.hasBacklog || !isAdmitted, window.isBusy || hasCapacity && !isAdmitted
 	return isAdmitted
 }
 

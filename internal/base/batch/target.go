@@ -3,10 +3,10 @@ package batch
 import "time"
 
 const (
-	// The bounds of a window's target duration. With its bursts, a queue of the upper one stays near the 500 ms after which
+	// The bounds of a window's target duration. With its bursts, a queue of the upper one stays below the 500 ms after which
 	// commits time out. Their retries would lengthen it further.
 	minTargetPeriodCount = 4
-	maxTargetPeriodCount = 14
+	maxTargetPeriodCount = 10
 	// A window with a lasting backlog has the lowest target for the first drainTime of each drainInterval of the wall clock.
 	drainInterval = 6 * time.Second
 	drainTime     = time.Second
@@ -38,6 +38,7 @@ type target struct {
 
 	// A round outlasts the permits that were open at its start.
 	roundTime, roundStartDuration, roundPeakDuration time.Duration
+	roundBusyTime                                    time.Duration // in periods in which late updates kept work out
 	hasRoundBacklog                                  bool
 }
 
@@ -49,8 +50,8 @@ func (t *target) addSuccess(startPeriod, periodCount int64) {
 	}
 }
 
-// beginPeriod takes whether work was denied admission in the previous period.
-func (t *target) beginPeriod(period int64, openCount int, hadBacklog bool) {
+// beginPeriod takes whether work was denied admission in the previous period, and whether late updates were a reason.
+func (t *target) beginPeriod(period int64, openCount int, hadBacklog, wasBusy bool) {
 	if t.successCount == 0 {
 		return
 	}
@@ -59,6 +60,9 @@ func (t *target) beginPeriod(period int64, openCount int, hadBacklog bool) {
 		t.successCount, t.periodSum = t.successCount*3/4, t.periodSum*3/4
 	}
 	t.base = min(t.base, 2*duration)
+	if wasBusy {
+		t.roundBusyTime += windowPeriod
+	}
 	t.continueRound(duration, hadBacklog)
 	switch phase := (time.Duration(period)*windowPeriod + t.wallClockOffset) % drainInterval; {
 	case phase < windowPeriod && t.backlogTime >= MaxWaitTime && max(duration, t.base) > drainedDuration:
@@ -82,10 +86,13 @@ func (t *target) continueRound(duration time.Duration, hadBacklog bool) {
 		return
 	}
 	isSteady := t.roundPeakDuration*7/8 <= duration && duration <= t.roundStartDuration*5/4
-	if !t.hasRoundBacklog {
+	switch {
+	case !t.hasRoundBacklog:
 		t.backlogTime = 0
-	} else if t.backlogTime == 0 && hadBacklog && isSteady && duration >= max(minTargetPeriodCount*windowPeriod, t.base*3/2) {
+	case 2*t.roundBusyTime >= t.roundTime: // the load queues for the server's own processors
+		t.base = 0
+	case t.backlogTime == 0 && hadBacklog && isSteady && duration >= max(minTargetPeriodCount*windowPeriod, t.base*3/2):
 		t.base, t.backlogTime = duration, windowPeriod
 	}
-	t.roundTime, t.roundStartDuration, t.roundPeakDuration, t.hasRoundBacklog = 0, duration, duration, false
+	t.roundTime, t.roundStartDuration, t.roundPeakDuration, t.roundBusyTime, t.hasRoundBacklog = 0, duration, duration, 0, false
 }

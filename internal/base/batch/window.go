@@ -27,6 +27,7 @@ const (
 type window struct {
 	target                target
 	hasBacklog            bool // work was denied admission in this period
+	isBusy                bool // late updates were a reason for that
 	period                int64
 	firstPeriod           int64         // the permits of earlier ones have expired
 	meanDuration          time.Duration // of successful permits
@@ -49,8 +50,8 @@ func (w *window) advance(now time.Duration) {
 	for w.period = max(w.period, period-2*maxExpiryPeriodCount); w.period < period; {
 		w.period++
 		w.recentSize = w.getSize() - w.getSize()/shrinkDivisor
-		w.target.beginPeriod(w.period, w.openCount, w.hasBacklog)
-		w.hasBacklog, w.endedCount, w.ended[w.period%int64(len(w.ended))] = false, 0, 0
+		w.target.beginPeriod(w.period, w.openCount, w.hasBacklog, w.isBusy)
+		w.hasBacklog, w.isBusy, w.endedCount, w.ended[w.period%int64(len(w.ended))] = false, false, 0, 0
 		for earlier := max(0, w.period-w.target.getPeriodCount()); earlier < w.period; earlier++ {
 			w.endedCount += w.ended[earlier%int64(len(w.ended))]
 		}

@@ -99,7 +99,7 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 			return []time.Duration{130, 20, 280, 90, 170}[now/(900*time.Millisecond)%5] * time.Millisecond
 		},
 	}
-	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 125, 150, 200, 300} {
+	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 125, 150, 200, 230} {
 		paths[(milliseconds * time.Millisecond).String()] = delayAfterOneSecond(milliseconds * time.Millisecond)
 	}
 	for name, path := range paths {
@@ -112,7 +112,7 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 }
 
 func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
-	for _, delay := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 130 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
+	for _, delay := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 130 * time.Millisecond, 150 * time.Millisecond, 200 * time.Millisecond} {
 		for _, serverCount := range []int{1, 3, 12} {
 			for _, factor := range []int{2, 5} {
 				t.Run(fmt.Sprintf("%v/%d servers/%dx", delay, serverCount, factor), func(t *testing.T) {
@@ -123,5 +123,16 @@ func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestBusyProcessorsKeepTheLowestTarget(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		var chosen target
+		for period := range int64(time.Second / windowPeriod) {
+			chosen.addSuccess(period, int64(200*time.Millisecond/windowPeriod))
+			chosen.beginPeriod(period, minWindowSize, true, isBusy)
+		}
+		require.Equal(t, isBusy, chosen.getPeriodCount() == minTargetPeriodCount)
 	}
 }
