@@ -14,6 +14,7 @@ deletes, so it stays in the past even if all those clocks are ahead.
 that stay ahead for longer than the retention still move the floor into the future.
 
 **Not fixed.** A floor that 9c81c87 has already raised stays, also through a backup, and refuses every mutation until its time has come. The records below it are
-deleted, and nothing says which times they had. A lower floor could thus let a retry run again.
+deleted, and nothing says which times they had. A lower floor could thus let a retry run again. Refusing ids that are dated ahead would only postpone that
+until their time has come.
 
 **Tests.** `TestClockStepExpiresNoLaterRequest`, `TestKnownIssueRequestFloorInTheFutureStays`.

@@ -12,4 +12,5 @@ twice, and otherwise takes the first fresh timestamp as it is.
 
 **Cost.** One more request for each deploy, and up to 2 s after an outage. If timestamps never catch up, two deploys that start in the same outage may take either order.
 
-**Test.** `TestStartTimeDuringAnOutageFollowsTheKnownTimestamp`.
+**Test.** `TestStartTimeDuringAnOutageFollowsTheKnownTimestamp`. On three storage processes that were all paused for 14 s, the deploy was refused before the fix and succeeded after it, in one run each.
+With two of them paused, it succeeded with both, twice.

@@ -12,6 +12,7 @@ The queue in which old servers leave values during a Go upgrade had the same fau
 **A region that is lost later** at first stalled the writes until it returned, even after `deploy` had failed. A timeout was rejected, since any outage would have discarded a long backfill.
 Now a step that fails for an outage reads every region of the new indexes, at a fresh timestamp. Only if that fails too is the target abandoned: an index can be built again, and writes cannot wait.
 They stall for two timeouts of 10 s, and such a loss discards the progress. An outage of the oracle or of the rows discards nothing.
+On five storage processes with 300,000 rows, the deploy was canceled 20 s after the loss in 2 of 2 runs. An insert that had been sent before that got `outcome_unknown` after 30 s; later inserts, and writes to 50 sampled rows, succeeded.
 
 **Cost.** One read for each new index. An index on an empty table now also waits for its region.
 
