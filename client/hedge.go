@@ -100,6 +100,12 @@ func measureOwnDelay() time.Duration {
 	return 4 * time.Since(startTime)
 }
 
+// startTimer is time.After for a delay that may have passed. Package synctest runs a due timer on its caller, and two of those at once
+// crash the race detector of Go 1.26.
+func startTimer(delay time.Duration) <-chan time.Time {
+	return time.After(max(delay, time.Nanosecond))
+}
+
 type dialOutcome struct {
 	dialed *dialedSocket
 	err    error
@@ -156,7 +162,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 		case <-nextStep:
 			isExtended = !isExtended
 			if isExtended {
-				nextStep = time.After(measureOwnDelay())
+				nextStep = startTimer(measureOwnDelay())
 				continue
 			}
 			winner, fallback = fallback, nil

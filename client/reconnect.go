@@ -64,7 +64,7 @@ func (c *Client) maintainConnection() {
 		}
 		if successor == nil {
 			select {
-			case <-time.After(getBackoff(failureCount) - time.Since(backoffStartTime)):
+			case <-startTimer(getBackoff(failureCount) - time.Since(backoffStartTime)):
 			case <-ctx.Done():
 			}
 		}

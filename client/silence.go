@@ -84,7 +84,7 @@ func (c *connection) leaveSilentServer(silence context.Context, race dialRace, p
 		pingDeadline = pingDeadline.Add(c.client.options.MaxStaleness)
 	}
 	select {
-	case <-time.After(time.Until(pingDeadline)):
+	case <-startTimer(time.Until(pingDeadline)):
 	case <-silence.Done():
 	}
 	c.adoptSuccessor(silence, successor, errSilent, 0)
