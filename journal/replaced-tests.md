@@ -129,3 +129,6 @@ A model that wrote none of these tests broke the product on purpose, in one line
 | `TestMassReconnectOnSlowStorageYieldsToOtherWork` | A window of 136 instead of 128; a suspended run takes no permit | A run that cannot be suspended takes no permit. No test of the scheduler saw that | It covers both kinds of run |
 | Job fairness | Jobs have no cap, or the wrong one | All functions share one flow | `TestLongJobsOfOneFunctionDelayNoOtherFunction`. `TestLongJobsStartInTheOrderOfTheirTimes` restores the check of the deleted gate's order |
 | Moves after a stopped feed | A rate of moves that is 10% lower | A larger `LateDelay`, since the bound was a multiple of it | The bound is 1.5 s. It stays weaker than the former 1 s, which now holds only for a server in a minority: a [higher rate](stable-moves.md) overran the targets |
+
+Four of the tests that `make test-race` skips were also run under the detector, once, on two cores. None reported a race. `TestBundleStoresALibraryOnce` and `TestLoopsThatKeepNothingRunInBoundedMemory` passed.
+`TestDeployThatBreaksJobsLosesNone/limit_exceeded` timed out with its 20 jobs, and passed in 6 s with one. The TypeScript `TestWaitingForACPUIsNotRunningTime`, which takes 5 s without the detector, was stopped after 160 s.
