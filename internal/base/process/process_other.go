@@ -10,3 +10,6 @@ import (
 func tuneSystem() {}
 
 func getIdleTime() (time.Duration, error) { return 0, errors.ErrUnsupported }
+
+// YieldCore does nothing on this system.
+func YieldCore() {}
