@@ -274,12 +274,6 @@ func (w *Worker) resume(now time.Duration) {
 	w.wake.Notify()
 }
 
-// YieldCore flushes, and then lets the threads that wait for the worker's core run first. It returns at once if there is none.
-func (w *Worker) YieldCore() {
-	w.pool.flush()
-	process.YieldCore()
-}
-
 // RunBlocking calls wait between BeginBlocking and EndBlocking.
 func (w *Worker) RunBlocking(wait func()) {
 	w.BeginBlocking()

@@ -2,7 +2,6 @@ package process
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -28,9 +27,6 @@ const (
 	backstopPercent = 160
 	// maxAdvanceDivisor bounds the part of the headroom by which a collection starts early.
 	maxAdvanceDivisor = 3
-	// A collection that is due within earlySampleCount measurements may start from earlyPercent of the headroom. See isEarlyStartUseful.
-	earlySampleCount = 30
-	earlyPercent     = 70
 	// adjustmentInterval is how long the collector's settings may lag behind the memory outside the Go heap.
 	adjustmentInterval = 100 * time.Millisecond
 	// marginDivisor sets the part of a budget that covers that lag, and the runtime's overshoot of its limit.
@@ -114,18 +110,6 @@ func (s collectorSettings) isCollectionDue(garbageBytes, recentBytes int64, coll
 	return garbageBytes+min(expectedBytes, s.headroomBytes/maxAdvanceDivisor) >= s.headroomBytes
 }
 
-// isCollectionNear takes the arguments of isCollectionDue.
-func (s collectorSettings) isCollectionNear(garbageBytes, recentBytes int64) bool {
-	return garbageBytes >= s.headroomBytes/100*earlyPercent && garbageBytes+earlySampleCount*recentBytes >= s.headroomBytes
-}
-
-// isEarlyStartUseful reports whether the cores have room for one collection but not for several. Processes with equal loads
-// otherwise collect together. Several of them see the same idle time, so each starts only with some probability.
-func isEarlyStartUseful(idleCores float64) bool {
-	const minIdleCores, maxIdleCores, meanSampleCount = 0.3, 2, 4
-	return idleCores >= minIdleCores && idleCores < maxIdleCores && rand.IntN(meanSampleCount) == 0
-}
-
 // adjustCollector never returns. It starts each collection itself, so that collectGarbage can choose its processors, and no
 // goroutine has to assist. GOGC replaces the headroom, and GOMEMLIMIT can lower the limit.
 func (m Memory) adjustCollector() {
@@ -136,7 +120,6 @@ func (m Memory) adjustCollector() {
 	var isCollecting atomic.Bool
 	var meter idleMeter              // guarded by isCollecting
 	var collectionTime time.Duration // likewise
-	var recentMeter idleMeter        // zero unless a collection is near
 	stepBytes := max(m.BudgetBytes/64, 1)
 	for ticker := time.NewTicker(adjustmentInterval); ; <-ticker.C {
 		wasCollecting, usage := isCollecting.Load(), measureMemoryUsage()
@@ -157,14 +140,7 @@ func (m Memory) adjustCollector() {
 			collected = usage
 		}
 		garbageBytes, recentBytes := usage.allocatedBytes-collected.allocatedBytes, usage.allocatedBytes-previous.allocatedBytes
-		isEarly := false
-		if settings.isCollectionNear(garbageBytes, recentBytes) {
-			idleCores, isKnown := recentMeter.measureIdleCores()
-			isEarly = isKnown && isEarlyStartUseful(idleCores)
-		} else {
-			recentMeter = idleMeter{}
-		}
-		if !hasFixedPercent && !wasCollecting && (isEarly || settings.isCollectionDue(garbageBytes, recentBytes, collectionTime)) {
+		if !hasFixedPercent && !wasCollecting && settings.isCollectionDue(garbageBytes, recentBytes, collectionTime) {
 			usedCores := (usage.cpuTime - previous.cpuTime).Seconds() / usage.time.Sub(previous.time).Seconds()
 			isCollecting.Store(true)
 			go func() {

@@ -43,20 +43,3 @@ func TestCollectionStartsEarlyByWhatIsAllocatedDuringIt(t *testing.T) {
 		require.True(t, settings.isCollectionDue(test.expectedStartBytes, test.recentBytes, 4*adjustmentInterval), "%+v", test)
 	}
 }
-
-func TestCollectionStartsEarlyOnlyOnNearlySaturatedCores(t *testing.T) {
-	settings := collectorSettings{headroomBytes: 1000}
-	require.True(t, settings.isCollectionNear(700, 10))
-	require.False(t, settings.isCollectionNear(690, 100), "too little garbage")
-	require.False(t, settings.isCollectionNear(990, 0), "an idle process")
-	for idleCores, isPossible := range map[float64]bool{0: false, 0.6: true, 8: false} {
-		startCount := 0
-		for range 1000 {
-			if isEarlyStartUseful(idleCores) {
-				startCount++
-			}
-		}
-		require.Equal(t, isPossible, startCount > 0, "%g idle cores", idleCores)
-		require.Less(t, startCount, 500)
-	}
-}

@@ -15,6 +15,3 @@ func tuneSystem() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // fails in a build with cgo
 	adviseHeap()
 }
-
-// YieldCore runs the other threads that wait for the caller's core, of any process.
-func YieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

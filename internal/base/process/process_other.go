@@ -10,6 +10,3 @@ import (
 func tuneSystem() {}
 
 func getIdleTime() (time.Duration, error) { return 0, errors.ErrUnsupported }
-
-// YieldCore does nothing on this system.
-func YieldCore() {}

@@ -20,8 +20,6 @@ const (
 	// lowPriorityRampInterval is the flushQueue.rampInterval of the writes of a herd. On all processors at once, they would keep
 	// the other work of the machine waiting, and gain nothing that a client notices.
 	lowPriorityRampInterval = 40 * time.Millisecond
-	// maxYieldTime bounds how much later a herd is written because its jobs yield their cores. See journal/background-yields.md.
-	maxYieldTime = 300 * time.Millisecond
 )
 
 // flushQueue holds connections that have output. The updates that one gets while it waits here share a write.
@@ -30,7 +28,6 @@ type flushQueue struct {
 	route       batch.Route // zero for prompt writes
 	waitSeconds prometheus.Observer
 	// Unless rampInterval is 0, one job runs at a time, and one more for each rampInterval since the queue was last empty.
-	// Each job then also ends by yielding its core, which does not advance the ramp.
 	rampInterval time.Duration
 	getTime      func() time.Duration
 
@@ -39,13 +36,12 @@ type flushQueue struct {
 	jobCount     int // that have not started
 	runningCount int
 	startTime    time.Duration // when the queue was last empty
-	yieldTime    time.Duration // since startTime, as a mean of the jobs that ran together
 }
 
 func (q *flushQueue) addConnection(c *connection) {
 	q.mutex.Lock()
 	if q.rampInterval != 0 && q.connections.GetLength() == 0 {
-		q.startTime, q.yieldTime = q.getTime(), 0
+		q.startTime = q.getTime()
 	}
 	q.connections.Push(c)
 	q.scheduleAndUnlock()
@@ -55,7 +51,7 @@ func (q *flushQueue) addConnection(c *connection) {
 // may take long.
 func (q *flushQueue) scheduleAndUnlock() {
 	needsJob := q.jobCount*flushChunkSize < q.connections.GetLength() &&
-		(q.rampInterval == 0 || time.Duration(q.jobCount+q.runningCount)*q.rampInterval <= max(0, q.getTime()-q.startTime-q.yieldTime))
+		(q.rampInterval == 0 || time.Duration(q.jobCount+q.runningCount)*q.rampInterval <= q.getTime()-q.startTime)
 	if needsJob {
 		q.jobCount++
 	}
@@ -89,21 +85,6 @@ func (q *flushQueue) RunJob(w *batch.Worker) {
 		}
 		flushFirst(next[:count])
 	}
-	q.yieldWithinLimit(w.YieldCore)
-}
-
-// yieldWithinLimit is for a running job.
-func (q *flushQueue) yieldWithinLimit(yieldCore func()) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.rampInterval == 0 || q.yieldTime >= maxYieldTime {
-		return
-	}
-	q.mutex.Unlock()
-	startTime := q.getTime()
-	yieldCore()
-	q.mutex.Lock()
-	q.yieldTime += (q.getTime() - startTime) / time.Duration(q.runningCount)
 }
 
 // expediteLateFlushes queues a prompt flush for each connection of q that has reached its flushDeadline.

@@ -183,30 +183,6 @@ func TestWritesOfAHerdTakeProcessorsOneByOne(t *testing.T) {
 	}
 }
 
-func TestWritesOfAHerdYieldForALimitedTime(t *testing.T) {
-	pool := batch.NewPool(host.NewSystem(), 8, func() {})
-	pool.Close() // so that every job stays counted
-	now := time.Hour
-	queue := flushQueue{pool: pool, rampInterval: lowPriorityRampInterval, getTime: func() time.Duration { return now }, runningCount: 1}
-	for range 2 {
-		startTime := now
-		for range 100 {
-			queue.addConnection(&connection{})
-			queue.yieldWithinLimit(func() { now += maxYieldTime / 10 })
-		}
-		require.Equal(t, maxYieldTime, now-startTime)
-		require.Zero(t, queue.jobCount, "the time of a yield must not advance the ramp")
-		for queue.connections.GetLength() > 0 {
-			queue.connections.Pop()
-		}
-	}
-}
-
-func TestPromptWritesNeverYield(t *testing.T) {
-	queue := flushQueue{runningCount: 1}
-	queue.yieldWithinLimit(func() { t.Error("a queue without a ramp has yielded") })
-}
-
 func TestConnectionsBeforeTheirFirstCallDelayNoPush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := batch.NewPool(host.NewSystem(), 0, func() {}) // which starts no job

@@ -100,7 +100,7 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 
 func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes int64) *pebble.Options {
 	result := &pebble.Options{
-		FS: yieldingFileSystem{fileSystem},
+		FS: fileSystem,
 		// Pebble charges the current memory table and a spare one to the cache. Without room for them, a small cache would hold no
 		// block, and every point read would load the Bloom filters of its tables again.
 		CacheSize: blockCacheBytes + 2*memoryTableBytes,
