@@ -99,6 +99,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Moves that cannot feed themselves](stable-moves.md)
 - [The server's profile after patching](server-profile.md)
 - [The collector and the tail latency of a server](collector-cost.md)
+- [Where a claim waits on saturated cores](saturated-cores.md)
 - [Shapes beyond the benchmark](shapes.md)
 - [Clients that share a link](shared-links.md)
 - [Leaving a silent server](silent-servers.md)
