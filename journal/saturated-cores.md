@@ -12,8 +12,8 @@ On 8 cores the claim p99 passes 100 ms above scale 0.14, and 0.16 is required. S
 |---|---|---|
 | Writes to clients | 17.5 | 11.6 pushes, 1 reply, and 4.9 heartbeats. A socket that got a frame within the interval already gets no heartbeat |
 | TCP segments of all processes | 57 | About half are pure acknowledgments, which loopback handles within the write |
-| Envelopes to storage | 2.3 | |
-| Context switches of servers | 2 | |
+| Envelopes to storage | 2 | |
+| System calls; context switches of servers | 34; 3.8 | |
 | Allocations | 143, with 27.6 KB | A third of the bytes are the texts of patched results |
 | First runs | 0.06 | |
 
@@ -34,7 +34,7 @@ A reply precedes the push of its own commit by a round trip to storage, so one w
 ## The tail
 
 At scale 0.15 the benchmark runs 5 servers and 3 storage nodes on the 8 cores. Six clusters ran for 32 s each, two at a time on an otherwise idle machine, with the settings changing every 5 s.
-Their claim p99 was 159 to 223 ms. The table has a sample of checkpoint deliveries in the periods with the unchanged settings, by what each overlapped.
+Their claim p99 was 159 to 223 ms. The table has a sample of checkpoint deliveries in the periods without yields, by what each overlapped. Three of the clusters had the early collections described below.
 
 | Overlaps | Share | p50, ms | p99, ms |
 |---|---|---|---|
@@ -53,13 +53,13 @@ The first three ran in those clusters.
 |---|---|
 | The socket writes of a herd call `sched_yield` after every 16, for at most 300 ms (`f6d41552`) | Claim p99 of 116, 121, 142, 165, 177 and 289 ms, against 108, 136, 150, 153, 160 and 189. Deliveries beside the fan-out had a p50 of 26 to 60 ms, and the fan-out took 0.37 to 0.56 s instead of 0.26 to 0.38. On 32 idle cores, one run each: bystanders of `hot` had 52 and 10 ms instead of 59 and 18, and the last delivery was the same |
 | With that, flushes and compactions yield too (`339fc6ab`) | 128, 140, 157, 191, 199 and 292 ms. More compactions fell into these periods |
-| A collection starts from 70% of the headroom, at a random time with 0.3 to 2 idle cores (`3e68f353`) | Whole runs, in simultaneous pairs: 186, 167 and 159 ms, against 162, 187 and 223. Peak memory was 2 to 4% lower, with 14% more collections. It spread them in only one of the three runs |
+| A collection starts from 70% of the headroom, at a random time with 0.3 to 2 idle cores (`3e68f353`) | Whole runs, in simultaneous pairs: 186, 167 and 159 ms, against 162, 187 and 223. Peak memory was 2 to 4% lower, with 16% more collections. It spread them in only one of the three runs |
 
 The others ran at scale 0.04 or 0.05 on 3 or 4 cores of a busy machine, in alternating periods. They were throw-away changes.
 
 | Option | Result |
 |---|---|
-| 2 processors for a server instead of 8, and 4 during a collection | Servers 734 µs against 806, but storage 539 against 505, and a claim p99 of 103 against 59 ms. Medians of seven periods |
+| 2 processors for a server instead of 8, and 4 during a collection | Servers 734 µs against 806, but storage 539 against 505, and a claim p99 of 103 against 59 ms. Seven periods each |
 | A second worker starts after 4 ms instead of 200 µs | 816 against 806 µs |
 | With that, a worker yields its core before it sleeps | 784 against 806 µs, within the spread |
 | Goroutines that sleep in raw system calls hold the idle processors during a collection, so that one thread marks | `gctrace` shows no idle marking. Claims beside a collection had a p50 of 23 against 48 ms in one run, and deliveries 31 against 29 and 40 against 37 in two others |
