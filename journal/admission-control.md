@@ -252,5 +252,14 @@ First runs keep the lowest target: their latency includes the server's own proce
 while clients reconnected 61,464 times and the generator lagged by 0.9 s. Another cluster shared the disk, and the run had no control, so the cause is not known. As a precaution, a server now drops its base while late updates
 keep mutations out in most periods: its own processors are then the queue.
 
+The final code and 3b205368 then alternated at 6,000 commits a second and scale 0.02, on 2 cores of a machine with a load average of 60 to 100. The spread hides any difference:
+
+| | Goodput a second | Push delay p99, s | Reconnects |
+|---|---|---|---|
+| Before | 1,221, 3,033, 1,367 | 8.52, 0.48, 0.49 | 4,624, 0, 0 |
+| After | 2,182, 1,543, 1,879 | 0.68, 1.10, 0.75 | 17, 158, 1 |
+
+The first run had `--settle-timeout 4s` and 58,534 violations, whose kinds I did not keep. With 300 ms, the final code had 12,875, all of them mutations that were still unanswered. The four runs with 40 s had none.
+
 The delivery p99 of 249 ms [after the fault `overload`](failover-runs.md) is unlikely to come from admission: three times scale 0.02 does not overload 32 cores. At six times scale 0.01 on 5 cores, each second's p99 was under 60 ms from the
 second after the end. The window of that check has about one write to the hub, whose deliveries exceed 1% of all, so one stall of the host suffices. That was not shown.
