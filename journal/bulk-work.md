@@ -91,7 +91,7 @@ The misses above were blamed on the throttle and on the backup's lack of one. Te
 | Pebble publishes batches in order, so a small batch waits for a large one | Beside an index build, batches of about 750 entries took 2.3 ms, and small batches 0.6 ms instead of 0.02 | Deferred rows go in batches of 128 | Not measured apart. With 64, a commit behind a large transaction in its own region waited 39 ms in the mean of 8 simulated seeds; with 128, 37 ms; before, 34 ms |
 | Pebble commits nothing while it replaces its log, which took seven syncs, five of them for the inventory | 12 to 16 ms for each full memory table on 4 cores; 10 to 19 ms [earlier](storage-cpu.md#stalls) | The inventory is saved in the background, and the next log is written after that | 4 to 7 ms on 32 cores, in five jobs |
 | A server with a small heap collected 9 times a second | The world stood still for 1.5% of an index build | The full headroom while it allocates over 240 MiB/s | Not measured apart |
-| Pebble charges its memory tables to the block cache | With `--cache-size 64MiB` no block stayed cached, and 29% of an import's storage CPU reloaded Bloom filters | The cache has room for two of them | The storage CPU of 2 million rows was 187 s, and 127 s with room for the filters. The run of 30 million rows above had half of its cache at most |
+| Pebble charges its memory tables to the block cache | With `--cache-size 64MiB` no block stayed cached, and 29% of an import's storage CPU reloaded Bloom filters | A cache of up to 128 MiB gets room for two of them | The storage CPU of 2 million rows was 187 s, and 127 s with room for the filters. The run of 30 million rows above had half of its cache at most |
 
 An ingestion no longer syncs Pebble's log if no batch has committed since the last. An export encodes four pages at once.
 

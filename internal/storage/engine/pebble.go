@@ -25,14 +25,19 @@ import (
 // DefaultBlockCacheBytes is the block cache size if PebbleOptions names none.
 const DefaultBlockCacheBytes = 256 << 20
 
-const memoryTableBytes = 32 << 20
+const (
+	memoryTableBytes = 32 << 20
+	// A cache of up to smallCacheBytes gets room for two memory tables in addition. A larger cache includes them, since it may be
+	// most of the memory budget.
+	smallCacheBytes = 128 << 20
+)
 
 // stagingDirectoryName is the subdirectory for the tables of unfinished ingestions.
 const stagingDirectoryName = "staging"
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
-	// BlockCacheBytes is the cache size for table blocks. A backlog of full memory tables is charged to it as well.
+	// BlockCacheBytes is the cache size for table blocks. Memory tables are charged to it as well; see smallCacheBytes.
 	BlockCacheBytes int64
 	Logger          *slog.Logger
 	// Registerer, if not nil, gets the sizes of the database and of each of MeasuredSpans.
@@ -103,7 +108,7 @@ func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes 
 		FS: fileSystem,
 		// Pebble charges the current memory table and a spare one to the cache. Without room for them, a small cache would hold no
 		// block, and every point read would load the Bloom filters of its tables again.
-		CacheSize: blockCacheBytes + 2*memoryTableBytes,
+		CacheSize: max(blockCacheBytes, min(blockCacheBytes, smallCacheBytes)+2*memoryTableBytes),
 		Logger:    logger,
 		// A fixed version, so that a library upgrade never changes the stored format.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
