@@ -16,10 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
+	"github.com/readset/readset/internal/base/retry"
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/function"
 )
 
 // The defaults of ContinuousOptions.
@@ -106,13 +109,17 @@ func (b *continuousBackup) repeatStep(ctx context.Context, activity string, inte
 	}
 }
 
-// checkHistoryIsExact keeps a log from having times that cannot be restored exactly.
-func (b *continuousBackup) checkHistoryIsExact() error {
-	stamp, err := b.client.GetFreshStamp(b.getTimeout())
-	if err == nil {
-		_, err = catalog.ReadExactStartTime(b.client, stamp)
-	}
-	return err
+// checkHistoryIsExact keeps a log from having times that cannot be restored exactly. After an upgrade or the restore of an
+// earlier release's backup, it waits for a server to record the time from which they can.
+func (b *continuousBackup) checkHistoryIsExact(ctx context.Context) error {
+	isUnavailable := func(err error) bool { return function.ToError(err).Code == errorcode.Unavailable }
+	return retry.Policy{Timeout: b.getTimeout(), IsTransient: isUnavailable}.Run(ctx, func() error {
+		stamp, err := b.client.GetFreshStamp(b.getTimeout())
+		if err == nil {
+			_, err = catalog.ReadExactStartTime(b.client, stamp)
+		}
+		return err
+	})
 }
 
 // claimLocation refuses a location that holds anything but an archive of this cluster. The log of a restored cluster would
@@ -122,7 +129,7 @@ func (b *continuousBackup) claimLocation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := b.checkHistoryIsExact(); err != nil {
+	if err := b.checkHistoryIsExact(ctx); err != nil {
 		return err
 	}
 	switch _, err := b.location.readFile(ctx, manifestName, maxManifestBytes); {
