@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -85,14 +84,19 @@ func TestCommitOvertakesTheQueriesOfASharedBoundary(t *testing.T) {
 			boards = append(boards, f.subscribe(newRequest("board", fmt.Sprint("k", index))))
 		}
 		sleepFor(time.Until(time.UnixMicro(int64(boundary))) + 2*oracleProbePeriod)
-		// The boards run in order, but for the first, which may wait for the frontier and then follow the last.
-		index := slices.IndexFunc(boards, func(r *recorder) bool { return len(r.getEvents()) == 1 }) + 300
+		// The boards run in order, but any number of the first may wait for the frontier and then follow the last.
+		getPrevious := func(index int) *recorder { return boards[(index+len(boards)-1)%len(boards)] }
+		next := 0
+		for len(boards[next].getEvents()) > 1 || len(getPrevious(next).getEvents()) == 1 {
+			next++
+		}
+		index := (next + 300) % len(boards)
 		boards[index].requireEvents("")
 		f.write(fmt.Sprint("k", index), "claimed")
 		sleepFor(5 * runTime)
 		boards[index].requireEvents("", "claimed")
-		boards[index-1].requireEvents("")
+		getPrevious(index).requireEvents("")
 		sleepFor(time.Second)
-		boards[index-1].requireEvents("", "")
+		getPrevious(index).requireEvents("", "")
 	})
 }
