@@ -480,3 +480,11 @@ so the links had room for twice the load and not for the dials. The first two ra
 
 **Question.** Does the fleet hold on 340,000 sockets, now that a stall of a link no longer starts a [storm of dials](bugs/dials-congest-their-link.md) in the model? Only separate machines have links that saturate.
 It takes the cluster of the last run: 60 stores, 36 servers and 33 generators. Each machine touches its memory before the nodes start, since the first touch is slow there.
+
+One run at 2a447f9c, **without a report:** its slow generators needed almost three minutes to read the data back, and I gave the machines back while the checker ran. So it says nothing of latency or of wrong results.
+The machines' counters show no storm. A generator made at most 1,400 dials and 5,000 retransmissions a second over 10 s, against 8,000 and 44,000 before, and no link stayed saturated.
+
+But 7 of the 36 servers shed their clients, and six generators lost 2 to 5 cores to their hosts. Most of those machines lost as much before any traffic, so touching memory does not help, and the loss is a property of the machine.
+
+**Second question.** What are the figures of the final commit, on 36 and on 12 servers, and under faults, on machines whose hosts give them their cores? The cluster starts with spare machines. All run the same
+probe for 12 s, and those that lose the most time to their hosts are given back before any node starts. The 12 servers and their generators are a part of the first cluster.
