@@ -75,7 +75,7 @@ func startNotesCluster(t *testing.T, options localcluster.Options, rowCount, tex
 	var loaders errgroup.Group
 	loaders.SetLimit(4)
 	for id := 0; id < rowCount; id += notesBatchSize {
-		loaders.Go(func() error { return c.putNotes(t.Context(), id, notesBatchSize) })
+		loaders.Go(func() error { return c.putNotes(t.Context(), c.connection, id, notesBatchSize) })
 	}
 	require.NoError(t, loaders.Wait())
 	return c
@@ -98,13 +98,13 @@ func (c *notesCluster) deployNotes(addedIndexes string, version int) (string, er
 	return runCommand(c.t, "deploy", "--app", directory, "--url", c.GetURLs()[0])
 }
 
-func (c *notesCluster) putNotes(ctx context.Context, id, count int) error {
+func (c *notesCluster) putNotes(ctx context.Context, connection *client.Client, id, count int) error {
 	texts, random := make([]string, count), make([]byte, c.textBytes*3/4)
 	for index := range texts {
 		_, _ = rand.Read(random)
 		texts[index] = base64.StdEncoding.EncodeToString(random)
 	}
-	_, err := c.connection.Mutate(ctx, "notes:put", map[string]any{"id": id, "texts": texts})
+	_, err := connection.Mutate(ctx, "notes:put", map[string]any{"id": id, "texts": texts})
 	return err
 }
 
@@ -137,11 +137,11 @@ func TestMemoryBudget(t *testing.T) {
 		scanCount atomic.Int64
 	)
 	for workerIndex := range 16 {
-		connection := c.connect()
+		connection := c.connect() // the subscriptions fill the memory limit of c.connection, which then refuses mutations
 		load.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
 				if workerIndex%2 == 0 {
-					err = c.putNotes(t.Context(), mathrand.IntN(c.rowCount), 1)
+					err = c.putNotes(t.Context(), connection, mathrand.IntN(c.rowCount), 1)
 				} else if _, err = connection.Query(t.Context(), "notes:scan", c.drawID()); err == nil {
 					scanCount.Add(1)
 				}
