@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Elections without per-region timers](elections.md)
 - [Runs of `chaos` and `hot` around the fixes to failover](failover-runs.md)
 - [One fair queue](fair-queue.md)
+- [Faults, herds and large data at `648f1272`](fault-and-herd-figures.md)
 - [A subscription without a first result](first-result-timeout.md)
 - [Scaling out to separate machines](fleet.md)
 - [Freshness as a lease](freshness-lease.md)
