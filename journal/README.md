@@ -37,6 +37,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Runs of `chaos` and `hot` around the fixes to failover](failover-runs.md)
 - [One fair queue](fair-queue.md)
 - [Faults, herds and large data at `648f1272`](fault-and-herd-figures.md)
+- [Latency, capacity and bulk jobs at `648f1272`](final-figures.md)
 - [A subscription without a first result](first-result-timeout.md)
 - [Scaling out to separate machines](fleet.md)
 - [Freshness as a lease](freshness-lease.md)

@@ -23,7 +23,7 @@ The fold lists the deltas outside its transaction, and then reads only their key
 
 ## Evidence
 
-At 5,000 commits a second into one group, a read of the total took about 0.25 ms, most of it in the cache. docs/performance.md has the latencies.
+At 5,000 commits a second into one group, a read of the total took about 0.25 ms, most of it in the cache. [final-figures.md](final-figures.md#indexes) has the latencies.
 
 One run on real processes added an index of each kind to 20,000 rows under writes. The deploying server and a storage node were killed during the backfill, and 16 kills and pauses followed. After 33,839 commits, all of 31
 queries and every result of a subscription had equaled a full scan.

@@ -90,7 +90,7 @@ One run at 0.11 on a disturbed host, whose intervals changed every 6 s, had a p9
 
 ## After the work on the collector
 
-docs/alternatives.md has the runs, of `9493059e`. An earlier series had a readset without the heartbeat class, on a machine whose host took 0.3 to 1 of each 8 cores during the first runs, probably for the first touch of memory. Cells are claim p50 / p99 in ms, one run each.
+[final-figures.md](final-figures.md#against-postgresql) has the runs, of `9493059e`. An earlier series had a readset without the heartbeat class, on a machine whose host took 0.3 to 1 of each 8 cores during the first runs, probably for the first touch of memory. Cells are claim p50 / p99 in ms, one run each.
 
 | Scale | readset | Service, current build | Service, `9c81c87` |
 |---|---|---|---|
@@ -101,3 +101,17 @@ docs/alternatives.md has the runs, of `9493059e`. An earlier series had a readse
 | 0.14 | A client had no first result within a minute of connecting, also at 0.16 (disturbed) | | 1,712 / 3,850, with violations (disturbed) |
 
 readset's two failed setups did not recur, in four local runs or in any run at 0.13 to 0.15 of the final series. The likely cause is a storm of reconnects after [late heartbeats](collector-cost.md); no logs were kept.
+
+## Tuning above scale 0.1
+
+Does any setting let the service carry more than 0.1 on 8 cores? None did. Each cell is one run, with the claim p50 / p99 in ms; the two builds ran side by side.
+
+| Scale | Commit and round interval | Other flags | Service, `9c81c87` | Service, current build | Wait for the host, s |
+|---|---|---|---|---|---|
+| 0.11 | 50 ms, 10 ms | `--service-processors 2` | 71 / 774, with violations | 432 / 1,458, with violations | 59 |
+| 0.12 | 100 ms, 20 ms | `--service-processors 2` | 164 / 549, with violations | 545 / 1,409, with violations | 47 |
+| 0.12 | 100 ms, 5 ms | `--concurrency 4 --batch-size 512` | 39 / 200 | 84 / 545, with violations | 35 |
+| 0.11 | 50 ms, 5 ms | `--concurrency 4` | 27 / 156 | 31 / 249 | 6 |
+
+The first three pairs ran on a disturbed host, so they do not rule their settings out. An earlier run at 0.11 had a p99 of 102 ms, so the capacity may lie just under 0.11.
+The build of `9c81c87` was faster in every pair, and the comparison uses it from scale 0.1 on. [final-figures.md](final-figures.md) has the runs beside `648f1272`.

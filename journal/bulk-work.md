@@ -57,7 +57,7 @@ Its floor is one batch, so that a slow foreground cannot stop a job.
 
 ## Measurements
 
-[performance.md](../docs/performance.md#bulk-jobs) has the final figures. These are single runs on 32 idle cores, with 500 claims a second unless noted:
+[final-figures.md](final-figures.md#bulk-jobs) has the figures that the targets below refer to. These are single runs on 32 idle cores, with 500 claims a second unless noted:
 
 | Import | Rows/s | Claim p99, against steady |
 |---|---|---|

@@ -42,7 +42,7 @@ This also explains the tail of [adaptive processors](processor-count.md), which 
 | The headroom is 60% of the live heap and at least 320 MiB, instead of 75% and 384 | Servers had taken 18.6 KiB at scale 0.1. It costs a fifth more collections |
 | Heartbeats have a class of their own | While 48,000 clients connected to starved servers, 0.7% of their jobs had waited over 400 ms, and then none. The false reconnects stayed at 11,000 |
 
-[docs/performance.md](../docs/performance.md#the-steady-workload) has the result of all together. Overload still keeps its goodput: at scale 0.04 on 4 cores, one run committed 3,990 of 4,000 offered mutations a second, and 7,078 of 10,000, with a push delay p99 of 120 and 494 ms.
+[final-figures.md](final-figures.md#the-steady-workload) has the result of all together. Overload still keeps its goodput: at scale 0.04 on 4 cores, one run committed 3,990 of 4,000 offered mutations a second, and 7,078 of 10,000, with a push delay p99 of 120 and 494 ms.
 
 ## Not kept
 
