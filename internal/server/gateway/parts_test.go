@@ -81,7 +81,8 @@ func TestClientThatAcceptsItsBacklogIsNotSilent(t *testing.T) {
 	require.False(t, isOpen)
 }
 
-// receiveWithOvertaking returns the next lineCount lines but heartbeats in the order in which they are complete, and the size of their parts.
+// receiveWithOvertaking returns the next lineCount lines in the order in which they are complete, and the size of their parts.
+// It skips heartbeats, and the stale notice of a large first result that takes seconds under the race detector.
 func receiveWithOvertaking(t *testing.T, socket *rawSocket, lineCount int) (lines []protocol.Response, byteCount int) {
 	require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 	var parts []byte
@@ -106,7 +107,7 @@ func receiveWithOvertaking(t *testing.T, socket *rawSocket, lineCount int) (line
 		for line := range bytes.Lines(message) {
 			response, err := protocol.ParseResponse(bytes.TrimSuffix(line, []byte("\n")))
 			require.NoError(t, err)
-			if response.Type != protocol.TypeHeartbeat {
+			if response.Type != protocol.TypeHeartbeat && response.Type != protocol.TypeStale {
 				lines = append(lines, response)
 			}
 		}
@@ -167,7 +168,7 @@ func TestOnlyRepliesOvertakeALargeDownload(t *testing.T) {
 			var types []string
 			for _, line := range lines {
 				types = append(types, fmt.Sprint(line.Type, " ", line.ID))
-				require.True(t, line.ID != 1 || string(line.Value) == value)
+				require.True(t, line.ID != 1 || string(line.Value) == value, "a %s line has another value, of %d bytes", line.Type, len(line.Value))
 			}
 			require.Equal(t, test.expectedTypes, types)
 		})
