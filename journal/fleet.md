@@ -488,3 +488,37 @@ But 7 of the 36 servers shed their clients, and six generators lost 2 to 5 cores
 
 **Second question.** What are the figures of the final commit, on 36 and on 12 servers, and under faults, on machines whose hosts give them their cores? The cluster starts with spare machines. All run the same
 probe for 12 s, and those that lose the most time to their hosts are given back before any node starts. The 12 servers and their generators are a part of the first cluster.
+
+At 648f1272. Of 162 machines, 32 were given back after the probe; those that stayed lost at most 0.56 cores in it. **The selection did not work:** under the fleet's load, 8 of the 36 servers lost 3 or 4 cores at some time,
+and machines that had lost nothing in one run lost 3 or 4 in the next. My conclusion above, that the loss belongs to a machine, was wrong. No run had a wrong result or a lost commit; docs/fleet.md has the tables.
+
+| Run, in their order | Claim p50 / p99, ms | Late updates; refusals | Notes |
+|---|---|---|---|
+| 36 servers, 340,000 sockets | 94 / 6,619 | 326,461; 34 | The p99 was 45,613 before the change of the dials. Worst push 47 s |
+| 12 servers, Go | 94 / 367 | 0; 0 | One server lost 2 to 3 cores, one generator 4, and the oracle's machine up to 2 of 4 |
+| The same with 3b205368, as a control | 78 / 473 | 0; 0 | Generator lag p99 122 ms |
+| 12 servers, Go | 94 / 385 | 0; 217 | |
+| 12 servers, TypeScript | 83 / 412 | 187 in the warm-up; 2,308 | |
+
+The fifth pass had 40 to 43 / 198 to 260 ms. The control has nearly that pass's code, and was as slow as the final commit, so I attribute the difference to the hosts. It is one run, and its median is 16 ms lower, which I did not explain.
+The means of the first run on 12 servers, from one server and three stores:
+
+| Step | Mean, ms |
+|---|---|
+| Round trip of a server | 10 |
+| A mutation in the server's queue | 17 |
+| Timestamp | 20 to 28 |
+| Replication | 4 to 11 |
+| Commit, as the server sees it | 52 |
+| A server fetches a value | 20 |
+
+**340,000 sockets.** A stall no longer sustains itself on most links. Ten generators had a burst of dials, of at most 2,500 a second over 5 s, and then sent up to 100,000 segments a second instead of 60,000 while their clients resumed. Most were back to normal
+within 10 to 25 s. Two that lost 3 to 4 cores throughout never were. A client whose machine lacks CPU still leaves healthy servers, and its resubscriptions add to that lack.
+
+**A zone with its servers** was the first run of that fault at this size, and the worst result. The run's earlier faults had ended 13 s before. Resumes took up to 12 s, pushes 14.8 s and answers 57 s, with 338,000 refusals in the whole run.
+Seven of the eight other servers sent 97,000 to 123,000 segments a second in their busiest 5 s, and the one that I examined used 5 to 6.2 cores, the tunnel's included. The four servers got few clients back in the 15 s after the fault, since a client tries its first server only every 10 to 70 s.
+I did not separate the tunnel's part from the servers'. The figures for a zone of storage nodes alone, 0.8 and 1.4 s, are those of the fifth pass.
+
+The first fault of that run was meant for the oracle, which had moved to another node by then. The oracle was killed in a run of its own.
+
+**Next.** These machines cannot decide the bounds of 150 and 200 ms: the generators alone lag by 39 to 73 ms at p99 on 12 servers. It takes machines with dedicated cores and a kernel's network.
