@@ -7,9 +7,10 @@ import { once } from "node:events";
 import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir, userInfo } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { WebSocket } from "ws";
 import { INSECURE_HOST, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand, startTestApp, type Cluster } from "./support/cluster";
 import { waitUntil } from "./support/wait";
@@ -176,6 +177,24 @@ async function checkDashboard(t: TestContext, url: string, { name, pageHost }: P
   }
 }
 
+/** Opens WebSockets that stay until the test ends, and rejects if a handshake fails. */
+async function openSockets(t: TestContext, url: string, socketCount: number): Promise<void> {
+  const ca = await readFile(certificateFile);
+  for (let index = 0; index < socketCount; index++) {
+    const socket = new WebSocket(`${url}/v1/sync`, { ca });
+    t.after(() => socket.terminate());
+    await once(socket, "message");
+  }
+}
+
+/** Returns the status of /readyz, or undefined if the request fails. */
+function getReadinessStatus(url: string): Promise<number | undefined> {
+  return fetch(`${url}/readyz`, { method: "HEAD" }).then(
+    ({ status }) => status,
+    () => undefined,
+  );
+}
+
 describe("proxies", { skip }, () => {
   before(async () => {
     [cluster, directory] = [await startTestApp(2), await mkdtemp(join(tmpdir(), "readset-proxy-"))];
@@ -206,4 +225,24 @@ describe("proxies", { skip }, () => {
       await checkDashboard(t, url, setup);
     });
   }
+
+  // This test is the last, since the servers that it restarts end with it.
+  test("WebSockets connect through nginx during and after a restart of each server in turn", async (t) => {
+    const url = await startProxy(t, SETUPS[0]!);
+    const manifest = await readFile(join(dirname(cluster.binary), "data/cluster.json"), "utf8");
+    const { nodes } = JSON.parse(manifest) as { nodes: { url?: string; command: [string, ...string[]] }[] };
+    for (const [index, serverUrl] of cluster.urls.entries()) {
+      cluster.signalServer(index, "SIGKILL");
+      await waitUntil(async () => (await getReadinessStatus(serverUrl)) === undefined);
+      // Round robin tries the stopped server for one of them. With its default max_fails, nginx would then admit only
+      // one socket in 10 s to that server.
+      await openSockets(t, url, 4);
+      const [program, ...commandArguments] = nodes.find((node) => node.url === serverUrl)!.command;
+      const server = spawn(program, commandArguments, { stdio: "ignore" });
+      const exit = once(server, "exit");
+      t.after(() => (server.kill("SIGKILL"), exit));
+      await waitUntil(async () => (await getReadinessStatus(serverUrl)) === 200);
+    }
+    await openSockets(t, url, 4);
+  });
 });
