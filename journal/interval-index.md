@@ -175,7 +175,7 @@ benchmark, which matches one commit at a time, overlaps fewer cache misses than 
 
 I had blamed the 85 us of a replacement on cache and TLB misses. That was half wrong: at the same churn rate a replacement also took
 82 us in an index of 10,000 intervals, which fits the L2 cache, and 85 us at 10M (both under `perf`). A profile was flat: descents,
-key comparisons and the parsing of records. So this round removed work rather than overlapping more of it.
+key comparisons and the parsing of records. So these changes removed work rather than overlapping more of it.
 
 | Part | Choice | Why |
 |---|---|---|

@@ -176,7 +176,7 @@ Not fixed, from reading, and without a test:
 - Missing frames are resent 16 per round trip. A lost second of 250 frames takes 16 round trips, which suits one metro area
   only.
 
-No existing fault test's limit, workload or seed was eased, and one helper's timing changed. These tests changed:
+No existing fault test's limit, workload or seed was eased, and one shared test function's timing changed. These tests changed:
 
 | Commit | Change | Verdict |
 |---|---|---|
