@@ -3,8 +3,12 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/testing/knownissue"
@@ -34,5 +38,42 @@ func TestKnownIssueBalancerReturnsClientsToAStarvedServer(t *testing.T) {
 			violation = fmt.Errorf("all %d dials of 2 s went to the starved server", starved.dialCount-1)
 		}
 		knownissue.ExpectFailure(m.t, violation)
+	})
+}
+
+// delayedSocket delivers nothing to the server before retransmissionTime, as TCP does while it backs off.
+type delayedSocket struct {
+	net.Conn
+	retransmissionTime *atomic.Int64 // in Unix nanoseconds
+}
+
+func (s delayedSocket) Write(buffer []byte) (int, error) {
+	time.Sleep(time.Until(time.Unix(0, s.retransmissionTime.Load())))
+	return s.Conn.Write(buffer)
+}
+
+// See journal/bugs/calls-wait-for-tcp-backoff.md.
+func TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage(t *testing.T) {
+	const outageTime, backoffTime = 7 * time.Second, 13 * time.Second
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		var retransmissionTime atomic.Int64
+		m.wrapSocket = func(socket net.Conn) net.Conn { return delayedSocket{socket, &retransmissionTime} }
+		m.connect(Options{URLs: testURLs[:1]})
+		m.wrapSocket = nil // a new socket has no backoff
+		retransmissionTime.Store(time.Now().Add(backoffTime).UnixNano())
+		server := m.servers[testURLs[0]]
+		server.delay = outageTime
+		_, err := m.client.Subscribe("tasks:list", nil, func(Update) {})
+		require.NoError(m.t, err)
+		m.advanceTime(outageTime)
+		server.delay = 0
+		m.advanceTime(4 * time.Second)
+		var violation error
+		if len(server.requests) == 0 {
+			violation = errors.New("the server has no request 4 s after the outage")
+		}
+		knownissue.ExpectFailure(m.t, violation)
+		m.advanceTime(backoffTime - outageTime - 4*time.Second)
+		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]))
 	})
 }

@@ -6,6 +6,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Canceled uploads of the Go client starved its other calls](abandoned-uploads-starve-calls.md)
 - [An aborted call reports no effect, and another with its request id commits](abort-of-shared-request-id.md)
 - [A drained node became active after a swap of addresses](address-swap-erases-drain.md)
+- [Admission refuses mutations on paths of over 250 ms (open)](admission-limits-long-paths.md)
 - [`advance` to a future timestamp was never answered](advance-future-timestamp.md)
 - [Stores whose addresses had all changed never found each other](all-addresses-change.md)
 - [One anonymous client kept the others of its address waiting](anonymous-clients-share-a-queue.md)
@@ -31,6 +32,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A cached page kept a user who had signed out](cached-page-keeps-user.md)
 - [After Back while offline, the pending list omitted stored mutations](cached-page-omits-pending.md)
 - [A cached page's last token undoes a sign-out](cached-token-undoes-sign-out.md)
+- [After an outage of its link, a client's calls wait for TCP's backoff (open)](calls-wait-for-tcp-backoff.md)
 - [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](catalog-region-blocks-new-servers.md)
@@ -151,6 +153,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A Go upgrade could redefine a table of the TypeScript bundle](go-redefines-shared-table.md)
 - [A Go version that never ran could replace a later one](go-replaced-upgrade-returns.md)
 - [`--rollback` did not cancel a Go upgrade in progress](go-rollback-during-backfill.md)
+- [The documented rollback could not work for a Go app](go-rollback-order.md)
 - [A string type with only `UnmarshalText` was not decoded by it](go-text-unmarshaler-skipped.md)
 - [A Go upgrade could stop all TypeScript functions](go-upgrade-stops-typescript.md)
 - [A Go version that ended while it loaded the bundle replaced a later one](go-version-ends-in-bundle-load.md)
@@ -259,6 +262,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A Go upgrade did not check values whose type kept its name](nested-struct-unchecked.md)
 - [Results that waited in a proxy or a router counted as current](network-backlog-not-stale.md)
 - [The client after `close()` overtook the stored queue](next-client-overtakes-queue.md)
+- [After a rolling restart, nginx refused WebSockets for minutes](nginx-marks-restarted-servers.md)
 - [In Node, a group above 100 MiB never arrived](node-large-group-livelock.md)
 - [A Node.js process loses its queued mutations when it ends (open)](node-queue-in-memory.md)
 - [A queue from an offline start was deleted after a restart](offline-queue-deleted-after-restart.md)

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"sync"
 	"testing"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func sleepFor(duration time.Duration) {
@@ -159,35 +163,60 @@ func TestMutationsWaitForLateUpdatesButNotPastMaxWaitTime(t *testing.T) {
 	})
 }
 
-// Callers that arrive without end keep the window full. Storage serves 10,000 of them a second.
-func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
+// startEndlessCallers keeps the window full. Storage serves 10,000 callers a second. The result checks that the window's size and
+// the latency are at the lowest target.
+func startEndlessCallers(pool *Pool) (checkSettled func() error) {
 	const serviceTime = 100 * time.Microsecond
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		var mutex sync.Mutex
-		var doneTime, latency time.Duration
-		var job JobFunc
-		job = func(w *Worker) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			now := pool.host.Now()
-			doneTime = max(doneTime, now) + serviceTime
-			latency = doneTime - now
-			permit := w.AcquirePermit()
-			time.AfterFunc(latency, func() { permit.Release(true) })
-			pool.AddTo(Route{Class: Mutation}, job)
-		}
+	var mutex sync.Mutex
+	var doneTime, latency time.Duration
+	var job JobFunc
+	job = func(w *Worker) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		now := pool.host.Now()
+		doneTime = max(doneTime, now) + serviceTime
+		latency = doneTime - now
+		permit := w.AcquirePermit()
+		time.AfterFunc(latency, func() { permit.Release(true) })
 		pool.AddTo(Route{Class: Mutation}, job)
+	}
+	pool.AddTo(Route{Class: Mutation}, job)
+	return func() error {
+		size := pool.GetAdmission().WindowSize
+		mutex.Lock()
+		defer mutex.Unlock()
+		if math.Abs(float64(size)-1125) > 130 || math.Abs(latency.Seconds()-0.1125) > 0.015 {
+			return fmt.Errorf("the window's size is %d and the latency is %v, expected 1125 ± 130 and 112.5 ± 15 ms", size, latency)
+		}
+		return nil
+	}
+}
+
+func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		checkSettled := startEndlessCallers(pool)
 		for range (drainInterval + 2*drainTime) / windowPeriod {
 			sleepFor(windowPeriod)
 			require.Less(t, pool.GetAdmission().WindowSize, 2200, "a larger window is tried until the first drain")
 		}
 		for range 700 {
 			sleepFor(11 * time.Millisecond)
-			require.InDelta(t, 1125, pool.GetAdmission().WindowSize, 130)
-			mutex.Lock()
-			require.InDelta(t, 0.1125, latency.Seconds(), 0.015)
-			mutex.Unlock()
+			require.NoError(t, checkSettled())
 		}
+	})
+}
+
+// See journal/bugs/admission-limits-long-paths.md.
+func TestKnownIssueOverloadStartsAboveTheTargetLatency(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		checkSettled := startEndlessCallers(pool)
+		sleepFor(time.Second)
+		var violation error
+		for range 100 {
+			sleepFor(11 * time.Millisecond)
+			violation = cmp.Or(checkSettled(), violation)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // windowModel is servers that send an open-loop load through their windows to one storage queue, in steps of a millisecond.
@@ -87,6 +89,16 @@ func delayAfterOneSecond(delay time.Duration) func(time.Duration, *rand.Rand) ti
 	}
 }
 
+// checkLoadBelowCapacity offers half of the capacity, and returns an error if mutations are refused or wait long.
+func checkLoadBelowCapacity(getPathDelay func(time.Duration, *rand.Rand) time.Duration) error {
+	const maxMeanWait = 150 * time.Millisecond
+	result := windowModel{serverCount: 2, offeredRate: 4000, capacity: 16000, getPathDelay: getPathDelay}.run()
+	if result.refusalCount > 0 || result.meanWait >= maxMeanWait {
+		return fmt.Errorf("refusalCount is %d and meanWait is %v, expected 0 and under %v", result.refusalCount, result.meanWait, maxMeanWait)
+	}
+	return nil
+}
+
 func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 	paths := map[string]func(time.Duration, *rand.Rand) time.Duration{
 		"exponential": func(_ time.Duration, random *rand.Rand) time.Duration {
@@ -99,30 +111,67 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 			return []time.Duration{130, 20, 280, 90, 170}[now/(900*time.Millisecond)%5] * time.Millisecond
 		},
 	}
-	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 125, 150, 200, 230} {
+	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 125, 150, 200, 230, 250} {
 		paths[(milliseconds * time.Millisecond).String()] = delayAfterOneSecond(milliseconds * time.Millisecond)
 	}
 	for name, path := range paths {
 		t.Run(name, func(t *testing.T) {
-			result := windowModel{serverCount: 2, offeredRate: 4000, capacity: 16000, getPathDelay: path}.run()
-			require.Zero(t, result.refusalCount)
-			require.Less(t, result.meanWait, 150*time.Millisecond)
+			require.NoError(t, checkLoadBelowCapacity(path))
 		})
+	}
+}
+
+// See journal/bugs/admission-limits-long-paths.md.
+func TestKnownIssueLongPathCausesRefusalsBelowTheCapacity(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			knownissue.ExpectFailure(t, checkLoadBelowCapacity(delayAfterOneSecond(delay)))
+		})
+	}
+}
+
+// runOverloadModels passes checkGoodput the goodput fraction of each overload on a path of delay, and requires a short queue.
+func runOverloadModels(t *testing.T, delay time.Duration, serverCounts []int, checkGoodput func(t *testing.T, fraction float64)) {
+	for _, serverCount := range serverCounts {
+		for _, factor := range []int{2, 5} {
+			t.Run(fmt.Sprintf("%v/%d servers/%dx", delay, serverCount, factor), func(t *testing.T) {
+				result := windowModel{serverCount: serverCount, offeredRate: factor * 2000, capacity: serverCount * 2000, getPathDelay: delayAfterOneSecond(delay)}.run()
+				require.Less(t, result.meanQueueDelay, 250*time.Millisecond+delay)
+				require.Less(t, result.maxQueueDelay, 400*time.Millisecond+3*delay)
+				checkGoodput(t, result.goodputFraction)
+			})
+		}
 	}
 }
 
 func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
 	for _, delay := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 130 * time.Millisecond, 150 * time.Millisecond, 200 * time.Millisecond} {
-		for _, serverCount := range []int{1, 3, 12} {
-			for _, factor := range []int{2, 5} {
-				t.Run(fmt.Sprintf("%v/%d servers/%dx", delay, serverCount, factor), func(t *testing.T) {
-					result := windowModel{serverCount: serverCount, offeredRate: factor * 2000, capacity: serverCount * 2000, getPathDelay: delayAfterOneSecond(delay)}.run()
-					require.Greater(t, result.goodputFraction, 0.95-0.8*delay.Seconds(), "a drain leaves a long path underused")
-					require.Less(t, result.meanQueueDelay, 250*time.Millisecond+delay)
-					require.Less(t, result.maxQueueDelay, 400*time.Millisecond+3*delay)
-				})
-			}
+		serverCounts := []int{1, 3, 12}
+		if delay == 200*time.Millisecond { // one server is in TestKnownIssueOverloadOnALongPathLosesGoodput
+			serverCounts = serverCounts[1:]
 		}
+		runOverloadModels(t, delay, serverCounts, func(t *testing.T, fraction float64) {
+			require.Greater(t, fraction, 0.95-0.4*delay.Seconds(), "a drain leaves a long path underused")
+		})
+	}
+}
+
+// See journal/bugs/admission-limits-long-paths.md.
+func TestKnownIssueOverloadOnALongPathLosesGoodput(t *testing.T) {
+	const expectedFraction = 0.85
+	for _, path := range []struct {
+		delay        time.Duration
+		serverCounts []int
+		minFraction  float64 // a lower goodput is a further regression
+	}{{200 * time.Millisecond, []int{1}, 0.84}, {300 * time.Millisecond, []int{1, 3, 12}, 0.2}} {
+		runOverloadModels(t, path.delay, path.serverCounts, func(t *testing.T, fraction float64) {
+			require.Greater(t, fraction, path.minFraction)
+			var violation error
+			if fraction < expectedFraction {
+				violation = fmt.Errorf("the goodput is %.3f of the capacity, expected at least %v", fraction, expectedFraction)
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
 	}
 }
 
