@@ -124,4 +124,4 @@ Larger memory tables, smaller batches and larger files were not adopted: they co
 **Open.** The throttle takes the latency beside a backup or an export for the steady one, so a job that starts right after one yields less.
 
 `TestMemoryBudget` fails on 4 cores of a busy machine, with and without these changes: while it writes, one store of three peaks at 1,151 MiB with them and at 1,181 MiB without, against 1,024. One run each. With room for the memory tables
-beside a cache of any size, it was 1,214 MiB, so only small caches get that room. The cause of the excess was not traced.
+beside a cache of any size, it was 1,214 MiB, so only small caches get that room. The cause is [a build with cgo](bugs/cgo-exceeds-memory-budget.md).

@@ -37,6 +37,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Cancellations postponed the takeover of a dead server's jobs](cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](catalog-region-blocks-new-servers.md)
 - [A catalog test waited for a feed update that never came](catalog-test-waits-for-feed.md)
+- [With cgo, a storage node exceeds its memory budget (open)](cgo-exceeds-memory-budget.md)
 - [A changed recurring job skipped the occurrence during a restart](changed-schedule-skips-occurrence.md)
 - [`chaos` put a majority in one zone, and then failed that zone](chaos-moves-a-majority-into-one-zone.md)
 - [Chromium delays WebSockets after an outage](chromium-delays-dials.md)
