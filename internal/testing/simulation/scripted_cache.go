@@ -36,6 +36,8 @@ func (w *world) runLateFill(changeRow func(*world, layout)) {
 	l, s := w.stopWorkloadOnSeparateRegions(), w.servers[0]
 	defer w.beginOutage(history.Outage{})()
 	w.emptyCache(s)
+	// A server caches no late fill of an index whose intents it was skipping, whatever its log holds.
+	w.requireQuery(s, application.Call{Operation: application.GetRow, Table: rowQuery.Table})
 	release := w.interceptMessages(messageFilter{readReplies, anyAddress, s.address}, deferVerdict)
 	r := w.newRequest(application.Call{Operation: application.Copy, OtherTable: 1, OtherRow: rowQuery.Row})
 	w.startAttempt(r, s, recoveryTimeout)
