@@ -2,6 +2,50 @@
 
 The manual's figures came from many commits. These runs repeat them on one. The last part keeps the figures that they replace, and those that were not measured again.
 
+The manual has every figure of the runs below, unless this file gives it. No run had a wrong result.
+
+## On 32 cores
+
+One AMD EPYC (family 25) ran these in turn, and nothing else. Its cores waited 0.5 to 11 s a run for the host, against 13 to 331 s in the earlier runs, so the gains over those are partly the host's.
+Every violation was a late update.
+
+| Run | Late updates | Other missed bounds | Dials for each reconnect |
+|---|---|---|---|
+| Server faults 1, seed 1570479224547858 | 21,328 | | 1.0, 1.1, 1.6, 2.6 |
+| Server faults 2, seed 405104682406768 | 46,132 | `isolate-zone`: outage, and a resume p99 of 5.7 s | 1.0, 1.1, 1.6, 2.0 |
+| Server faults 3, seed 1967782447768917 | 98,305 | `isolate-zone`: outage, a resume p99 of 6.6 s and a failback p99 of 5.8 s | 1.0, 1.1, 1.5, 2.4 |
+| HAProxy 1, seed 4409624607934797 | 12,018 | | 1.6, 1.7, 3.2 |
+| HAProxy 2, seed 2504655919358355 | 4,081 | | 1.8, 1.3, 2.8 |
+| Slow faults 1, seed 7958769859231002 | 0 | `slow-link-server`: push | 1.9, 2.5 |
+| Slow faults 2, seed 7719114979163984 | 0 | | 1.7, 2.4 |
+| Storage faults and `kill-zone`, seed 1687120022734430 | 0 | | 1.0 |
+
+- After its first late period, a slow server's worst push was 0.19 and 0.09 s for the CPU, and 0.78 and 0.23 s for the link.
+- `kill-zone` took 1.19 s instead of 3.99, but it moved 9,100 clients instead of 19,500, so the two are not comparable. The 0.08 s of `pause-storage` suggests that its node led no busy region.
+- The three `mobile-clients` runs had 18, 16 and 16 reconnects, and worst pushes of 1.65, 1.56 and 2.01 s. They ran side by side with `TestMemoryBudget`.
+- A first run of `hot`, to warm the machine, had only TypeScript's personalized `single`: 381 ms, with bystanders at 83 ms.
+- In `cold`, the last delivery took 4.1 and 4.3 s. With the subquery it took 3.7 s in the second run, and **was infinite in the first.** That run had no violation, so the subscription was
+  probably closed before it resumed, as [before](failover-runs.md); the breakdown was not kept. Bystanders had a p99 of 3.4 to 4.0 s.
+
+The 30 minutes of `chaos` had ten infinite deliveries, all of subscriptions that were closed during a fault that allows late updates.
+
+## On shared cores
+
+These ran on an AMD EPYC of family 26, whose load average was 25 to 150.
+
+- **`TestMemoryBudget` first hung,** with peaks of 900, 1,001 and 898 MiB in the stores and 920 in the server. Its writers shared the connection of its 1,024 subscriptions, of which 792 filled that connection's 64 MiB.
+  Every write then got `overloaded`, and the client retried it without end, while other connections committed. That may also be the [run that was stopped during its backup](memory-budget.md). Each writer now has its own connection,
+  which is the only difference from `648f1272` in the manual's two runs. The second of those **failed,** with 882, 1,029, 901, 921 MiB.
+- **`TestUpgradeMergesManyRegions` first failed in its setup,** on four cores at a load average of 150. All nodes were still `d8c76a2`, which made under 1,000 of the 20,000 regions in ten minutes, and answered no request for minutes.
+  The second run, on six nearly idle cores, checked 42,998 mutations. Its longest gaps were 1.3, 0.7 and 1.8 s at the upgrades of the stores, and 0.5 and 0.9 s at the deaths.
+- `TestLargeDataBalance` ended with 24 regions, and with 7,153, 7,100, 6,717 and 7,178 MiB of files.
+- `match` fell behind its rate in the first run of three shapes, so those and `prefixes` were started again. The second runs of `overlapping` and `crossing` were stopped after about five minutes, without a report. `prefixes` takes 82 bytes an interval in both runs, against 65 below. The cause was not traced.
+- The phone figures come from a script outside the repository. The manual describes its method.
+
+Not measured again: `resume`, `soak`, the variants `repeated`, `deploy` and `reconnect` of `hot`, its shared result, and the previous release's repair.
+These figures left the known issues for the same reason: uncached queries waited 400 to 650 ms for a lost region, mutations took up to 6 s on a link of 12 to 20 KB/s,
+pushes took 7 s behind `leastconn` with slow checks, and resumes took a minute on saturated cores.
+
 ## Earlier figures
 
 ### Faults
