@@ -6,7 +6,7 @@ The manual's figures came from many commits, and some from an earlier release. T
 [fault-and-herd-figures.md](fault-and-herd-figures.md) has the faults and the herds of the same commit. [performance.md](../docs/performance.md) has the commands.
 
 The machines had 32 AMD EPYC cores and ran nothing else. Pinned runs shared a machine and its disk in pairs. _Steal_ is the CPU time that the host took from the whole machine during a run, in seconds.
-No run that gave a report had a violation.
+Only the run of [overload](#overload-at-five-times-the-capacity) reported violations.
 
 ## Targets
 
@@ -23,6 +23,16 @@ No run that gave a report had a violation.
 | CPU per commit on saturated cores: storage; servers | 220; 500 µs | 120; 350 µs | 246; 741 at 0.15 | **Missed**; [saturated-cores.md](saturated-cores.md) has the servers' parts |
 | Server memory per subscription | 18 KB | 12 KB | 15 to 17 KiB from scale 0.05 on | Met |
 | Commits a second through the oracle and its relays | 500,000 | 1,000,000 | 520,000 in one run | Met |
+| Goodput at 5 times the capacity, with pushes within 2 s | 85% | | 20%, with a push p99 of 29 s, in one run | **Missed** |
+| The same at 2 times | 85% | | Both attempts reached my timeout | Not measured |
+| Import, against 34,000 rows/s, in bounded memory | 4x | 10x | 129,000: 3.8x, in 207 MiB | **Missed** |
+| Index build, against 88,000 rows/s | 5x | 12x | 127,000: 1.4x | **Missed** |
+| Foreground p99 beside any bulk job | 3x | 1.5x | 3.6x beside the index build | **Missed** |
+| Validating deploy; restore | 5x | 12x; 10x | | Not measured |
+| Commits lost with the whole cluster | 10 s | 2 s | | Not measured |
+| Claim p99 with data at 20 times the block cache | 2x | 1.2x | | Not measured |
+| Commits a second on one row; bystanders beside any one caller | 10,000; 250 ms | | | Not measured |
+| Commits with one participant, on 12 storage nodes | 85% | 96% | | Not measured |
 
 The targets for the fleet need separate machines, and are in [fleet.md](fleet.md).
 
@@ -79,10 +89,29 @@ The host took 3 to 4 cores during three of the runs at 0.1. The one quiet run al
 
 `oracle --duration 4s` carried 520,022 commits a second of 800,000 offered, with 1.1 cores in the oracle and a steal of 29 s in 9 s.
 
+## Overload at five times the capacity
+
+One run at scale 0.14, which is just above the capacity, with 24 cores for the generator, 20 s of load and a `--settle-timeout` of 30 s instead of a minute. The steal was 197 s in 129 s.
+
+| Goodput | Push delay p99; maximum | Refusals | Late updates | Reconnects | Generator lag p99 | Violations |
+|---|---|---|---|---|---|---|
+| 1,390 a second, or 20% | 29 s; never delivered | 39,097 | 28,361 | 66,328 | 293 ms | 628,110, all `P6 outcome never known` |
+
+Of about 700,000 offered mutations, few were refused, and most got no answer. The cause was not traced, and no logs were kept. A run at scale 0.1 before the last change to admission control had a goodput of 76%, with 61,464 reconnects.
+The [earlier release](#from-the-releases-before) kept 98% or more at scale 0.1, and refused 40,000 to 51,000 a second, so this is probably a regression. The two did not run side by side.
+
+## Thirty million rows
+
+One run, with a steal of 572 s in 543 s. The import took 232 s and the index build 237 s, with a claim p99 of 15.1 ms against a steady 4.2. My timeout of 540 s ended it before the other jobs.
+Neither is faster than [before](#bulk-jobs) the changes of [bulk-work.md](bulk-work.md#what-delays-the-foreground), where they took 230 and 189 s. I had extrapolated from ten million rows, whose index build ran at 650,000 rows a second.
+
 ## Runs without a result
 
 - Two runs at 0.15 only touched the fresh machine's memory, and were ended after 25 s.
 - `overload --scale 0.14 --factors 2,5 --duration 20s` reached my timeout of 170 s during its second factor. It reports only at its end, so the first was lost too. Setting up and checking a cluster of that scale takes about 45 s.
+- On a second fresh machine, whose host took 3 to 5.5 cores at first, three runs reached their timeouts: `overload --factors 2` at 0.14 after 135 s, and the third runs of Go at 0.14 and of TypeScript at 0.12 after 90 s.
+  Those two scales therefore have one run within 100 ms and one beyond it, and do not count as carried. A run at 0.01 beside them had a claim p50 / p99 of 12.8 / 26 ms, with a steal of 58 s.
+- The time ran out before `contention` and the first `neighbor` had ended, and before `indexes`, `actions`, the job `loss` and an import beside claims had begun.
 
 ## Earlier figures
 
