@@ -40,6 +40,7 @@ These ran on an AMD EPYC of family 26, whose load average was 25 to 150.
   The second run, on six nearly idle cores, checked 42,998 mutations. Its longest gaps were 1.3, 0.7 and 1.8 s at the upgrades of the stores, and 0.5 and 0.9 s at the deaths.
 - `TestLargeDataBalance` ended with 24 regions, and with 7,153, 7,100, 6,717 and 7,178 MiB of files.
 - `match` fell behind its rate in the first run of three shapes, so those and `prefixes` were started again. The second runs of `overlapping` and `crossing` were stopped after about five minutes, without a report. `prefixes` takes 82 bytes an interval in both runs, against 65 below. The cause was not traced.
+- Eight more runs of `match`, side by side on four cores each of a nearly idle machine: `dispatch`, `unshared`, `mixed`, `long-keys` and `crossing` held the rate, at a p99 of 6, 29, 11, 22 and 17 µs. `prefixes` and `overlapping` were stopped after 130 s. `prefixes` at `d8c76a2` ended in that time with 65 bytes, so this is a regression. Since that release, only 7416305e has changed the package.
 - The phone figures come from a script outside the repository. The manual describes its method.
 
 Not measured again: `resume`, `soak`, the variants `repeated`, `deploy` and `reconnect` of `hot`, its shared result, and the previous release's repair.
