@@ -9,6 +9,9 @@ import { chromium, type Page } from "playwright-core";
 interface ReleaseClient {
   mutate(functionName: string, args: object, options: object): Promise<unknown>;
   getPendingMutations(): { isStored: boolean }[];
+  subscribe(functionName: string, args: object): unknown;
+  subscribeGroup(queries: object): unknown;
+  subscribePaginated(functionName: string, args: object, options: object): unknown;
 }
 
 interface PageGlobals {
@@ -25,6 +28,8 @@ interface RecordedCall {
 
 const SERVER_URL = "http://server.test";
 const USER = "ada";
+const RESULT_TIMESTAMP = 1000;
+const ROWS = [{ note: "Zoë's 🚚" }, { note: null }];
 const TOKEN = [{ alg: "HS256" }, { iss: "https://login.test/", sub: USER }, "signature"]
   .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
   .join(".");
@@ -45,7 +50,37 @@ async function loadPage(tab: Page, origin: string, token: string | undefined): P
   await tab.goto(origin);
   await tab.addScriptTag({ content: outputFiles[0]!.text });
   const auth = token === undefined ? "" : `user: "${USER}", getToken: () => "${token}" || Promise.reject(new Error())`;
-  await tab.addScriptTag({ content: `window.client = new readset.ReadsetClient({ urls: "${SERVER_URL}", ${auth} })` });
+  const options = `urls: "${SERVER_URL}", persistQueries: true, ${auth}`;
+  await tab.addScriptTag({ content: `window.client = new readset.ReadsetClient({ ${options} })` });
+}
+
+function readDatabase(tab: Page, name: string): Promise<Record<string, string>> {
+  return tab.evaluate(`new Promise((resolve) => {
+    indexedDB.open("${name}").onsuccess = ({ target }) => {
+      const store = target.result.transaction("mutations").objectStore("mutations");
+      const [keys, values] = [store.getAllKeys(), store.getAll()];
+      values.onsuccess = () => resolve(Object.fromEntries(keys.result.map((key, index) => [key, values.result[index]])));
+    };
+  })`);
+}
+
+function answerSubscription(text: string): string | undefined {
+  const line = JSON.parse(text) as { type: string; id: number; function?: string; group?: unknown[] };
+  if (line.type !== "subscribe") return undefined;
+  const page = { page: ROWS, isDone: false, continueCursor: "cursor" };
+  const value = line.group?.map(() => ({ value: ROWS })) ?? (line.function === "results:page" ? page : ROWS);
+  return JSON.stringify({ type: "result", id: line.id, timestamp: RESULT_TIMESTAMP, value });
+}
+
+/** Opens one subscription of each kind. */
+async function storeResults(tab: Page): Promise<void> {
+  await tab.evaluate(() => {
+    const { client } = globalThis as unknown as PageGlobals;
+    client.subscribe("results:list", { depot: "Zoë" });
+    client.subscribeGroup({ open: ["results:list", { isOpen: true }], all: ["results:list", {}] });
+    client.subscribePaginated("results:page", { depot: "Zoë" }, { initialNumItems: 2 });
+  });
+  await tab.waitForTimeout(1000);
 }
 
 /** Returns the call, or undefined if the client does not store it. */
@@ -76,10 +111,12 @@ async function recordQueue(hasWebLocks: boolean, token: string | undefined): Pro
     socket.send(JSON.stringify({ type: "hello", version: 1, heartbeatIntervalMs: 60_000 }));
     socket.onMessage((message) => {
       if (message.includes('"authenticate"')) socket.send('{"type":"authenticated"}');
+      for (const answer of String(message).split("\n").map(answerSubscription)) if (answer) socket.send(answer);
       sentId ??= /"requestId":"(.+?)"/.exec(String(message))?.[1];
     });
   });
   await loadPage(tab, origin, token);
+  await storeResults(tab);
   const sent = await storeMutation(tab, "sent");
   if (!sent) return [];
   if (!sentId) throw new Error("the client did not send its first mutation");
@@ -88,14 +125,9 @@ async function recordQueue(hasWebLocks: boolean, token: string | undefined): Pro
   calls.push(await storeMutation(tab, "withCallerId", true));
   await loadPage(tab, origin, token && "");
   calls.push(await storeMutation(tab, "withoutToken"));
-  const items = await tab.evaluate<Record<string, string>>(`new Promise((resolve) => {
-    indexedDB.open("readset").onsuccess = ({ target }) => {
-      const store = target.result.transaction("mutations").objectStore("mutations");
-      const [keys, values] = [store.getAllKeys(), store.getAll()];
-      values.onsuccess = () => resolve(Object.fromEntries(keys.result.map((key, index) => [key, values.result[index]])));
-    };
-  })`);
-  return [{ hasWebLocks, url: SERVER_URL, user: token && USER, token, calls, items }];
+  const items = await readDatabase(tab, "readset");
+  const results = { rows: ROWS, timestamp: RESULT_TIMESTAMP, items: await readDatabase(tab, "readset-results") };
+  return [{ hasWebLocks, url: SERVER_URL, user: token && USER, token, calls, items, results }];
 }
 
 const queues: object[] = [];

@@ -1,4 +1,4 @@
-// The offline queues that released clients have stored. scripts/record-offline-queues.ts records the fixtures.
+// The queues and results that released clients have stored. scripts/record-offline-queues.ts records the fixtures.
 
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
@@ -18,6 +18,8 @@ interface RecordedQueue {
   token?: string;
   calls: { function: string; args: object; requestId?: string }[];
   items: Record<string, string>;
+  /** Each stored subscription had `rows` at `timestamp`. The first two fixtures have no results. */
+  results?: { rows: object[]; timestamp: number; items: Record<string, string> };
 }
 
 const FIXTURE_DIRECTORY = new URL("releases/", import.meta.url);
@@ -30,25 +32,28 @@ function readFixture(fileName: string): RecordedQueue[] {
 }
 
 /** Adds `items` to the page's IndexedDB, and returns all of its values. */
-function storeItems(tab: Page, items: Record<string, string>): Promise<string[]> {
-  return tab.evaluate(async (items) => {
-    const opening = indexedDB.open("readset", 1);
-    opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore("mutations"));
-    await new Promise((resolve) => opening.addEventListener("success", resolve));
-    const store = opening.result.transaction("mutations", "readwrite").objectStore("mutations");
-    for (const [key, value] of Object.entries(items)) store.put(value, key);
-    const values = store.getAll();
-    await new Promise((resolve) => store.transaction.addEventListener("complete", resolve));
-    return values.result as string[];
-  }, items);
+function storeItems(tab: Page, items: Record<string, string>, databaseName = "readset"): Promise<string[]> {
+  return tab.evaluate(
+    async ([items, databaseName]) => {
+      const opening = indexedDB.open(databaseName, 1);
+      opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore("mutations"));
+      await new Promise((resolve) => opening.addEventListener("success", resolve));
+      const store = opening.result.transaction("mutations", "readwrite").objectStore("mutations");
+      for (const [key, value] of Object.entries(items)) store.put(value, key);
+      const values = store.getAll();
+      await new Promise((resolve) => store.transaction.addEventListener("complete", resolve));
+      return values.result as string[];
+    },
+    [items, databaseName] as const,
+  );
 }
 
-/** Returns a browser profile that holds `queue`, `OFFLINE_MS` after it was recorded. */
-async function startProfile(t: TestContext, queue: RecordedQueue) {
+/** Returns a browser profile that holds `queue`, `offlineMs` after it was recorded. */
+async function startProfile(t: TestContext, queue: RecordedQueue, offlineMs = OFFLINE_MS) {
   const [server, pageUrl] = [await startMockServer(t), await servePage(t, "package.ts")];
   const context = await browser.newContext();
   t.after(() => context.close());
-  const startTimeMs = getRequestTimeMs(queue.calls[0]!.requestId!) + OFFLINE_MS;
+  const startTimeMs = getRequestTimeMs(queue.calls[0]!.requestId!) + offlineMs;
   await context.addInitScript(`
     Date.now = () => ${startTimeMs} + Math.floor(performance.now());
     WebSocket = class extends WebSocket {
@@ -65,7 +70,7 @@ async function startProfile(t: TestContext, queue: RecordedQueue) {
     const tab = await openTab();
     await tab.evaluate(({ url, user, token }) => {
       const auth = user ? { user, getToken: String.bind(undefined, token) } : {};
-      globalThis.client = new readset.ReadsetClient({ urls: url, ...auth });
+      globalThis.client = new readset.ReadsetClient({ urls: url, persistQueries: true, ...auth });
     }, queue);
     await tab.evaluate(() => void client.mutate("queue:new"));
     const connection = await server.accept();
@@ -75,7 +80,9 @@ async function startProfile(t: TestContext, queue: RecordedQueue) {
     }
     return { tab, connect };
   }
-  await storeItems(await openTab(), queue.items);
+  const firstTab = await openTab();
+  await storeItems(firstTab, queue.items);
+  await storeItems(firstTab, queue.results?.items ?? {}, "readset-results");
   return { startClient, startTimeMs };
 }
 
@@ -101,6 +108,29 @@ describe("offline queues of releases", NEEDS_BROWSER, () => {
         await connection.send(...lines.map(({ id }) => makeReplyLine(id)));
         await waitUntil(async () => !(await storeItems(tab, {})).some((value) => value.includes("queue:")));
         assert.deepEqual([await tab.evaluate(() => client.getPendingMutations()), connection.unreadLines], [[], []]);
+      });
+
+      const { results } = queue;
+      if (!results) continue;
+      test(`a subscription, a group and a paginated list show their stored results (${description})`, async (t) => {
+        const { startClient } = await startProfile(t, queue, 24 * 3600_000);
+        const { tab } = await startClient();
+        const states = await tab.evaluate(() =>
+          Promise.all([
+            client.subscribe("results:list", { depot: "Zoë" }).waitForTimestamp(1),
+            client
+              .subscribeGroup({ open: ["results:list", { isOpen: true }], all: ["results:list", {}] })
+              .waitForTimestamp(1),
+            client.subscribePaginated("results:page", { depot: "Zoë" }, { initialNumItems: 2 }).waitForTimestamp(1),
+          ]),
+        );
+        const { rows, timestamp } = results;
+        const common = { error: undefined, timestamp, isStale: true, isOptimistic: false };
+        assert.deepEqual(states, [
+          { ...common, value: rows },
+          { ...common, value: { open: rows, all: rows } },
+          { ...common, results: rows, status: "CanLoadMore" },
+        ]);
       });
     }
   }
