@@ -61,7 +61,7 @@ test-alternatives:
 	PATH="$(CURDIR)/bin:$$PATH" go test -C bench/alternatives ./...
 
 # Upgrades a cluster of the previous release under checked load. It needs the Git history.
-PREVIOUS_RELEASE := d8c76a2
+PREVIOUS_RELEASE := 7038974d
 test-upgrade: node_modules/.package-lock.json bin/readset-$(PREVIOUS_RELEASE)
 	go test -count 1 -tags rollingupgrade ./internal/testing/integration -v -run TestRollingUpgrade -previous-binary "$(CURDIR)/bin/readset-$(PREVIOUS_RELEASE)"
 

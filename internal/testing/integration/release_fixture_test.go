@@ -57,7 +57,7 @@ type listedJob struct {
 }
 
 func listCronJobs(t *testing.T, cluster *localcluster.Cluster) (jobs []listedJob) {
-	output, err := runCommand(t, "job", "list", "--json", "--limit", "1000", "--url", cluster.Servers[0].URL, "--admin-token-file", cluster.GetPath(localcluster.AdminTokenFile))
+	output, err := runServerCommand(t, cluster, "job", "list", "--json", "--limit", "1000")
 	require.NoError(t, err)
 	for line := range strings.Lines(output) {
 		var job listedJob
@@ -196,7 +196,7 @@ func restartCluster(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func deployApp(t *testing.T, cluster *localcluster.Cluster, directory string) {
-	_, err := runCommand(t, "deploy", "--app", directory, "--url", cluster.Servers[0].URL, "--admin-token-file", cluster.GetPath(localcluster.AdminTokenFile))
+	_, err := runServerCommand(t, cluster, "deploy", "--app", directory)
 	require.NoError(t, err)
 }
 

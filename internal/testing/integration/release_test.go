@@ -41,22 +41,33 @@ type releaseFixture struct {
 }
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, f *releaseFixture)) {
-	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
+	runForEachZipFile(t, releaseDirectory, func(t *testing.T, release string) { test(t, extractFixture(t, release)) })
+}
+
+func runForEachZipFile(t *testing.T, directory string, test func(t *testing.T, release string)) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.zip"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		release := strings.TrimSuffix(filepath.Base(path), ".zip")
-		t.Run(release, func(t *testing.T) { test(t, extractFixture(t, release)) })
+		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
 
-func extractFixture(t *testing.T, release string) *releaseFixture {
-	f := &releaseFixture{t: t, directory: t.TempDir()}
-	archive, err := zip.OpenReader(filepath.Join(releaseDirectory, release+".zip"))
+// extractZipFile returns a directory with the files of a fixture, and decodes its history.json into history.
+func extractZipFile(t *testing.T, path string, history any) string {
+	directory := t.TempDir()
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(os.CopyFS(f.directory, archive), archive.Close()))
-	contents, err := os.ReadFile(filepath.Join(f.directory, "history.json"))
-	require.NoError(t, errors.Join(err, json.Unmarshal(contents, &f.releaseHistory)))
+	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	contents, err := os.ReadFile(filepath.Join(directory, "history.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(contents, history)))
+	return directory
+}
+
+func extractFixture(t *testing.T, release string) *releaseFixture {
+	f := &releaseFixture{t: t}
+	f.directory = extractZipFile(t, filepath.Join(releaseDirectory, release+".zip"), &f.releaseHistory)
 	require.Positive(t, min(f.OpenCommitCount, f.OpenAbortCount, f.UnappliedCommitCount, f.OutcomeCount))
 	return f
 }

@@ -59,9 +59,7 @@ type fixtureWriter struct {
 
 func writeFixture(t *testing.T) bool {
 	root := t.TempDir()
-	directory := filepath.Join(root, "cluster")
-	require.NoError(t, errors.Join(os.Mkdir(directory, 0o700), os.WriteFile(filepath.Join(directory, "layout.json"), []byte(releaseLayout), 0o600)))
-	w := &fixtureWriter{testCluster: &testCluster{t: t, Cluster: startReleaseCluster(t, directory, 1)}}
+	w := &fixtureWriter{testCluster: startFixtureCluster(t, root)}
 	w.writeInitialRows()
 	restartCluster(t, w.Cluster) // Pebble turns its log into a table file
 	w.writeRequestRecords()
@@ -73,18 +71,31 @@ func writeFixture(t *testing.T) bool {
 	w.history.BackupTimestamp = manifest.Backup.Timestamp
 	w.killUnderLoad()
 
-	if !inspectStores(t, directory, &w.history) {
+	if !inspectStores(t, filepath.Join(root, "cluster"), &w.history) {
 		return false
 	}
-	for _, name := range []string{"storage-1.log", "storage-2.log", "storage-3.log", "server-1.log", "cluster.json", "admin-token", "jwt-secret"} {
-		require.NoError(t, os.Remove(filepath.Join(directory, name)))
-	}
 	contents, err = json.Marshal(w.history)
-	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(root, "history.json"), contents, 0o600)))
+	require.NoError(t, err)
+	writeFixtureArchive(t, root, contents, *fixturePath)
+	return true
+}
+
+// startFixtureCluster starts a new cluster in root/cluster.
+func startFixtureCluster(t *testing.T, root string) *testCluster {
+	directory := filepath.Join(root, "cluster")
+	require.NoError(t, errors.Join(os.Mkdir(directory, 0o700), os.WriteFile(filepath.Join(directory, "layout.json"), []byte(releaseLayout), 0o600)))
+	return &testCluster{t: t, Cluster: startReleaseCluster(t, directory, 1)}
+}
+
+// writeFixtureArchive packs root and history into the zip file at path, without logs and credentials.
+func writeFixtureArchive(t *testing.T, root string, history []byte, path string) {
+	for _, name := range []string{"storage-1.log", "storage-2.log", "storage-3.log", "server-1.log", "cluster.json", "admin-token", "jwt-secret"} {
+		require.NoError(t, os.Remove(filepath.Join(root, "cluster", name)))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(root, "history.json"), history, 0o600))
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
-	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(root)), writer.Close(), os.WriteFile(*fixturePath, archive.Bytes(), 0o644)))
-	return true
+	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(root)), writer.Close(), os.WriteFile(path, archive.Bytes(), 0o644)))
 }
 
 // send completes and records a request, whose id is clockLead ahead of the clock. It returns the suggested home.
