@@ -44,6 +44,8 @@ const (
 	GroupVersions
 	// BulkJobs adds reads that divide a span, and the ingestion of a restore's pairs.
 	BulkJobs
+	// LifetimeExtensions means that every server applies a longer lifetime after its activation, and verifies unique indexes once.
+	LifetimeExtensions
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.
