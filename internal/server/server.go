@@ -32,6 +32,7 @@ import (
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/fold"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/membership"
@@ -120,7 +121,7 @@ type Server struct {
 // New returns a Server that is listening. The caller must call Run.
 func New(ctx context.Context, config Config) (*Server, error) {
 	logHistory := runlog.NewHistory()
-	config.Logger = slog.New(redact.NewLogHandler(logHistory.NewHandler(config.Logger.Handler())))
+	config.Logger = slog.New(redact.NewLogHandler(logHistory.NewHandler(config.Logger.Handler()), function.NameKey))
 	monitor := runlog.NewMonitor(config.Logger, config.SlowRunThreshold)
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
 	if err != nil {

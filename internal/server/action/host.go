@@ -84,12 +84,16 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 	request := mutation.Request{
 		Function: name, Identity: h.request.Principal.Identity, IsAdmin: true, ID: uuid.MustParse(protocol.NewRequestID()), Flow: h.request.Flow,
 	}
-	request.Run = func(callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error) {
+	var originals thrownErrors
+	request.Run = func(callee function.Function, call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {
 		call.Origin.RequestID = h.request.logID
 		if idempotencyKey == "" {
-			return callee.Run(call)
+			outcome, err = callee.Run(call)
+		} else {
+			outcome, err = runOnce(hashForCaller(&h.request, "mutation "+name, idempotencyKey), callee, call, at)
 		}
-		return runOnce(hashForCaller(&h.request, "mutation "+name, idempotencyKey), callee, call, at)
+		originals.addError(outcome.Thrown)
+		return outcome, err
 	}
 	isInDoubt := false
 	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
@@ -102,7 +106,7 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 			}
 		}
 		h.thrownLog.Write(h.Logger, name, reply.Thrown, "request_id", h.request.logID)
-		return reply.Value, reply.Thrown, err
+		return reply.Value, originals.findOriginal(reply.Thrown), err
 	})
 }
 

@@ -63,3 +63,13 @@ func TestRoutes(t *testing.T) {
 		require.Contains(f, f.log.String(), "private cause")
 	})
 }
+
+func TestErrorOfARouteGoesOnlyToTheLog(t *testing.T) {
+	runInBothLanguages(t, nil, func(f *fixture) {
+		f.setVariable("WEBHOOK_KEY", "key")
+		answered := f.send(http.MethodPost, "/http/events", "", "Event-Id", "refused", "Signature", computeSignature("key", nil))
+		require.Equal(f, http.StatusInternalServerError, answered.status)
+		require.NotContains(f, answered.body, "refused")
+		require.Regexp(f, `function="http:POST /events" detail="refused {\\"id\\":\\"refused\\"}`, f.log.String())
+	})
+}

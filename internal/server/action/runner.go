@@ -9,9 +9,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -155,7 +157,11 @@ func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool)
 	}
 	request.assignLogID()
 	outcome := reservation.Run(ctx, callee, at, request)
-	r.thrownLog.Write(r.Logger, request.Function, outcome.Thrown, "request_id", request.logID)
+	logged := outcome.Thrown
+	if logged != nil && request.HTTP != nil { // the sender of an HTTP request learns nothing of the error
+		logged = &function.Error{Detail: strings.TrimSpace(fmt.Sprintf("%s %s\n%s", logged.Message, logged.Data, logged.Detail))}
+	}
+	r.thrownLog.Write(r.Logger, request.Function, logged, "request_id", request.logID)
 	return outcome, nil
 }
 
@@ -231,7 +237,7 @@ func finalizeError(thrown *function.Error, cause error) *function.Error {
 	if failure, isFailure := errors.AsType[*function.Error](cause); isFailure {
 		return failure
 	}
-	if thrown = thrown.Redact(); thrown.Code.IsRetryable() {
+	if thrown.Code.IsRetryable() {
 		return &function.Error{Code: errorcode.FunctionError, Message: "the action failed: " + thrown.Message, Detail: thrown.Detail}
 	}
 	return thrown

@@ -53,8 +53,12 @@ func ToStorageError(err error) *Error {
 	return NewError(errorcode.Unavailable, "%v", err)
 }
 
-// Redact returns e without the values of variables. It returns e itself if that contains none.
+// Redact returns e without the values of variables, or e itself if it is nil or contains none. It is for a thrown error that
+// leaves the server, in a reply, a push or a stored record, and not for one that a function can catch.
 func (e *Error) Redact() *Error {
+	if e == nil {
+		return nil
+	}
 	redacted := *e
 	redacted.Message, redacted.Detail, redacted.Data = redact.Text(e.Message), redact.Text(e.Detail), redact.JSON(e.Data)
 	if redacted.Message == e.Message && redacted.Detail == e.Detail && bytes.Equal(redacted.Data, e.Data) {

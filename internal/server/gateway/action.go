@@ -20,6 +20,9 @@ import (
 // maxRouteBodyBytes bounds the request body of an HTTP action.
 const maxRouteBodyBytes = 4 << 20
 
+// errRouteFailed is all that the sender learns of an error that the handler of a route has thrown.
+var errRouteFailed = function.NewError(errorcode.FunctionError, "the function failed")
+
 // HandleActions adds the routes of actions and of HTTP actions. An action continues if its client disconnects.
 func (g *Gateway) HandleActions(runner *action.Runner) {
 	g.HandleCaller(http.MethodPost, protocol.ActionPath, func(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
@@ -76,7 +79,7 @@ func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter,
 	case err != nil:
 		return refuse(err)
 	case outcome.Thrown != nil:
-		return refuse(outcome.Thrown)
+		return refuse(outcome.Thrown.Redact())
 	}
 	return protocol.Response{Value: normalizeValue(outcome.Value)}
 }
@@ -115,7 +118,7 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 	case err != nil:
 		return 0, function.ToError(err)
 	case outcome.Thrown != nil: // senders retry after a status of 500, but may drop an event after one of 4xx
-		return http.StatusInternalServerError, outcome.Thrown
+		return http.StatusInternalServerError, errRouteFailed
 	}
 	writeExchange(writer, exchange)
 	return 0, nil

@@ -209,7 +209,7 @@ func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mu
 		if request.Type == protocol.TypeMutation { // the scheduler logs queries
 			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown, "request_id", request.RequestID)
 		}
-		response.Error = toClientError(reply.Thrown, isAdmin)
+		response.Error = toClientError(reply.Thrown.Redact(), isAdmin)
 	default:
 		response.Type, response.Value = protocol.TypeReply, normalizeValue(reply.Value)
 	}

@@ -64,10 +64,13 @@ func getEncodedValue(result *scheduler.Result) *encodedValue {
 }
 
 func newEncodedValue(result *scheduler.Result, text []byte) *encodedValue {
-	value := &encodedValue{id: lastValueID.Add(1), text: text, thrown: result.Thrown, isLowPriority: result.IsLowPriority}
+	value := &encodedValue{id: lastValueID.Add(1), text: text, thrown: result.Thrown.Redact(), isLowPriority: result.IsLowPriority}
 	value.memory.ByteCount = valueBytes + result.GetRetainedBytes()
 	if !value.isTextOf(result) {
 		value.memory.ByteCount += cap(text)
+	}
+	if value.thrown != result.Thrown {
+		value.memory.ByteCount += len(value.thrown.Message) + len(value.thrown.Data) + len(value.thrown.Detail)
 	}
 	return value
 }

@@ -72,7 +72,7 @@ func (j *Job) encode() []byte {
 	fields[dueTimeColumn], fields[failureTimeColumn] = encodeTime(j.DueTime), encodeTime(j.FailureTime)
 	fields[failureCountColumn] = value.NewNumber(float64(j.FailureCount))
 	fields[nameColumn] = value.NewString(j.Name)
-	if failure := j.Failure; failure != nil {
+	if failure := j.Failure.Redact(); failure != nil {
 		fields[codeColumn] = value.NewString(string(failure.Code))
 		fields[messageColumn], fields[detailColumn] = encodeText(failure.Message), encodeText(failure.Detail)
 		if len(failure.Data) <= maxFailureBytes {

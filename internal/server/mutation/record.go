@@ -45,10 +45,13 @@ type storedError struct {
 func (r *record) encode() []byte {
 	kind, payload := byte(returnedKind), r.value
 	if r.failure != nil {
-		if kind = thrownKind; r.isRefusal {
+		failure := r.failure
+		if r.isRefusal {
 			kind = refusedKind
+		} else {
+			kind, failure = thrownKind, failure.Redact() // a server that has not read the variable may answer the retry
 		}
-		payload, _ = json.Marshal(storedError{r.failure.Code, r.failure.Message, r.failure.Data, r.failure.IsApplicationError}) // cannot fail
+		payload, _ = json.Marshal(storedError{failure.Code, failure.Message, failure.Data, failure.IsApplicationError}) // cannot fail
 	}
 	encoded := append(make([]byte, 0, recordHeaderBytes+len(payload)), recordFormatVersion)
 	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)

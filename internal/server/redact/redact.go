@@ -1,15 +1,13 @@
 // Package redact removes the values of variables from logs and errors.
 //
 // The values belong to the process, not to a run: an action may pass a secret to a mutation, which then logs it.
+// So they are in no read set, and no function may see redacted text: redact only what leaves the server.
 package redact
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,8 +26,8 @@ const (
 
 // valueSet is immutable.
 type valueSet struct {
-	ordinals    map[string]uint64 // the order in which the values were added
-	getReplacer func() *strings.Replacer
+	ordinals   map[string]uint64 // the order in which the values were added
+	getMatcher func() *matcher
 }
 
 var (
@@ -57,33 +55,29 @@ func AddValue(value string) {
 	lastOrdinal++
 	ordinals[value] = lastOrdinal
 	maps.DeleteFunc(ordinals, func(_ string, ordinal uint64) bool { return ordinal+maxValueCount <= lastOrdinal })
-	current.Store(&valueSet{ordinals, sync.OnceValue(func() *strings.Replacer { return newReplacer(ordinals) })})
+	current.Store(&valueSet{ordinals, sync.OnceValue(func() *matcher { return newMatcher(maps.Keys(ordinals)) })})
 }
 
-// newReplacer also matches each value as it appears in JSON, in a quoted Go string and in a URL.
-func newReplacer(values map[string]uint64) *strings.Replacer {
-	var forms []string
-	for value := range values {
-		inJSON, _ := jsontext.AppendQuote(nil, value) // it replaces invalid UTF-8
-		inGo := strconv.Quote(value)
-		inQuery := url.QueryEscape(value)
-		forms = append(forms, value, string(inJSON[1:len(inJSON)-1]), inGo[1:len(inGo)-1], inQuery, strings.ReplaceAll(inQuery, "+", "%20"))
-	}
-	// The replacer prefers earlier pairs, and one value may start with another.
-	slices.SortFunc(forms, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) })
-	var pairs []string
-	for _, form := range slices.Compact(forms) {
-		pairs = append(pairs, form, Placeholder)
-	}
-	return strings.NewReplacer(pairs...)
-}
-
-// Text returns text without the values.
+// Text returns text without the values, also where they are escaped for a URL, for JSON or for a quoted Go string.
 func Text(text string) string {
-	if known := current.Load(); known != nil {
-		return known.getReplacer().Replace(text)
+	known := current.Load()
+	if known == nil {
+		return text
 	}
-	return text
+	spans := known.getMatcher().findSpans(text, maxDecodingCount)
+	if len(spans) == 0 {
+		return text
+	}
+	slices.SortFunc(spans, func(a, b span) int { return a.start - b.start })
+	var result strings.Builder
+	end := 0
+	for _, match := range spans {
+		if match.start >= end {
+			result.WriteString(text[end:match.start] + Placeholder)
+		}
+		end = max(end, match.end)
+	}
+	return result.String() + text[end:]
 }
 
 // JSON returns valid JSON text without the values. A number that contains a value becomes a string.

@@ -1,12 +1,17 @@
 package redact
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func TestValuesAreRedacted(t *testing.T) {
@@ -20,9 +25,64 @@ func TestValuesAreRedacted(t *testing.T) {
 	require.Nil(t, JSON(nil))
 
 	var output strings.Builder
-	logger := slog.New(NewLogHandler(slog.NewJSONHandler(&output, nil))).With("early", "secret").WithGroup("group")
+	logger := slog.New(NewLogHandler(slog.NewJSONHandler(&output, nil), "function")).With("early", "secret").WithGroup("group")
 	logger.Info("a secret", "error", errors.New("the secret"), "bytes", []byte("secret"), slog.Group("inner", "fields", struct{ Key string }{"secret"}), "count", 7)
 	require.NotContains(t, output.String(), "secret")
 	require.Equal(t, 5, strings.Count(output.String(), Placeholder))
 	require.Contains(t, output.String(), `"count":7`)
+}
+
+func TestValueIsRedactedWhicheverCharactersAreEscaped(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		characters := rapid.SliceOfN(rapid.SampledFrom(strings.Split("a!*~ +/=@&<'\"\\\n\x01%é\u2028😀", "")), 1, 8).Draw(t, "characters")
+		value := "Zq7" + strings.Join(characters, "") + "kW9"
+		AddValue(value)
+		var partlyEscaped strings.Builder
+		for _, character := range value {
+			if character != '%' && rapid.Bool().Draw(t, "isLiteral") {
+				partlyEscaped.WriteRune(character)
+				continue
+			}
+			for _, code := range []byte(string(character)) {
+				fmt.Fprintf(&partlyEscaped, rapid.SampledFrom([]string{"%%%02X", "%%%02x"}).Draw(t, "format"), code)
+			}
+		}
+		for _, form := range []string{value, partlyEscaped.String(), url.QueryEscape(value), url.PathEscape(value), url.User(value).String()} {
+			require.Equal(t, "(%20[redacted]\\n)", Text("(%20"+form+"\\n)"), form)
+			inJSON, _ := json.Marshal(form)
+			require.Equal(t, `"[redacted]"`, Text(string(inJSON)), form)
+			require.Equal(t, `"[redacted]"`, Text(strconv.QuoteToASCII(form)), form)
+			require.Equal(t, `"\"[redacted]\""`, Text(strconv.Quote(string(inJSON))), form)
+		}
+	})
+	AddValue("ab/cd 😀%41")
+	require.Equal(t, "[redacted] [redacted] %4 \\", Text(`ab\/cd \ud83d\ude00%41 ab/cd%20%F0%9F%98%80%41 %4 \`))
+}
+
+type textSecret struct{ text *string }
+
+func (s textSecret) MarshalText() ([]byte, error) { return []byte(*s.text), nil }
+func (s textSecret) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
+
+func TestAttributeIsRedactedInEveryFormat(t *testing.T) {
+	value := "Xk7<hT2>"
+	AddValue(value)
+	var output strings.Builder
+	for _, next := range []slog.Handler{slog.NewJSONHandler(&output, nil), slog.NewTextHandler(&output, nil)} {
+		for _, attribute := range []any{&value, json.RawMessage(strconv.Quote(value)), struct{ Key *string }{&value}, textSecret{&value}} {
+			output.Reset()
+			slog.New(NewLogHandler(next, "function")).Info("line", "key", attribute, "nil", (*textSecret)(nil))
+			require.NotContains(t, output.String(), "hT2")
+			require.Contains(t, output.String(), Placeholder)
+		}
+	}
+}
+
+func TestNameOfTheFunctionIsNotRedacted(t *testing.T) {
+	AddValue("billing")
+	var output strings.Builder
+	logger := slog.New(NewLogHandler(slog.NewTextHandler(&output, nil), "function"))
+	logger.Info("line", "function", "billing:charge", "function", "billing")
+	logger.With("function", "billing:charge").Info("line", "function", "billing")
+	require.Equal(t, 2, strings.Count(output.String(), "function=billing:charge function=[redacted]\n"), output.String())
 }

@@ -129,7 +129,7 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		s.call.Recorder.Discard()
 	}
 	if thrown != nil {
-		return function.Outcome{Thrown: thrown.Redact(), ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}, nil
+		return function.Outcome{Thrown: thrown, ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}, nil
 	}
 	outcome := function.Outcome{Value: result, ReadCount: s.usage.readCount, ClaimsRead: s.claimsRead, HasSubqueries: s.hasSubqueries}
 	if s.writes != nil && s.call.Subquery == nil {
