@@ -46,6 +46,8 @@ const (
 	BulkJobs
 	// LifetimeExtensions means that every server applies a longer lifetime after its activation, and verifies unique indexes once.
 	LifetimeExtensions
+	// CallerKinds stores the idempotency keys of the admin, of jobs and of anonymous callers apart.
+	CallerKinds
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -90,7 +90,7 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 		if idempotencyKey == "" {
 			outcome, err = callee.Run(call)
 		} else {
-			outcome, err = runOnce(hashForCaller(&h.request, "mutation "+name, idempotencyKey), callee, call, at)
+			outcome, err = runOnce(listKeyHashes(&h.request, name, idempotencyKey, h.Store.GetClusterVersion()), callee, call, at)
 		}
 		originals.addError(outcome.Thrown)
 		return outcome, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/keyspace"
@@ -35,11 +36,35 @@ func newResultKey(period uint32, hash []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(keyspace.IdempotentResults.NewKey(), period), hash...)
 }
 
-// runOnce runs the mutation callee, unless the idempotency key with the hash has a result.
-func runOnce(hash [16]byte, callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error) {
+// listKeyHashes returns the hashes under which the idempotency key of the mutation called name may have a result for the caller
+// of request. A new result is stored under the first.
+func listKeyHashes(request *Request, name, key string, version clusterversion.Version) [][16]byte {
+	sharedHash := hashForCaller(request, "mutation "+name, key)
+	callerKind := "anonymous"
+	switch {
+	case request.Principal.Identity != nil:
+		return [][16]byte{sharedHash}
+	case request.Principal.IsAdmin:
+		callerKind = "admin"
+	case request.JobID != "":
+		callerKind = "job"
+	}
+	// Servers below CallerKinds know only the hash that all callers without a subject share.
+	ownHash := hashForCaller(request, callerKind+" mutation "+name, key)
+	if version < clusterversion.CallerKinds {
+		return [][16]byte{sharedHash, ownHash}
+	}
+	return [][16]byte{ownHash, sharedHash}
+}
+
+// runOnce runs the mutation callee, unless one of hashes, which are from listKeyHashes, has a result.
+func runOnce(hashes [][16]byte, callee function.Function, call *function.Call, at kv.Stamp) (function.Outcome, error) {
 	// A concurrent call may have a snapshot in the next period. Each of the two then reads the key that the other writes.
 	period := getPeriod(at)
-	keys := [][]byte{newResultKey(period, hash[:]), newResultKey(period-1, hash[:]), newResultKey(period+1, hash[:])}
+	var keys [][]byte
+	for _, hash := range hashes {
+		keys = append(keys, newResultKey(period, hash[:]), newResultKey(period-1, hash[:]), newResultKey(period+1, hash[:]))
+	}
 	if err := call.Snapshot.Prefetch(keys); err != nil {
 		return function.Outcome{}, err
 	}

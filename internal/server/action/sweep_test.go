@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
@@ -30,7 +31,7 @@ func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T)
 		previousCount := callee.RunCount.Load()
 		_, err := sweeper.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 			at.Timestamp = kv.SubtractDuration(at.Timestamp, time.Duration(ageCount)*idempotencyPeriod)
-			outcome, err := runOnce(hashForCaller(&Request{}, "", key), callee, &function.Call{Snapshot: snapshot}, at)
+			outcome, err := runOnce(listKeyHashes(&Request{}, "", key, clusterversion.Latest), callee, &function.Call{Snapshot: snapshot}, at)
 			return outcome.Writes, err
 		})
 		require.NoError(t, err)

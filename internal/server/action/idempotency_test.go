@@ -1,0 +1,49 @@
+package action_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/servertest"
+)
+
+func TestAdminJobsAndAnonymousCallersHaveTheirOwnIdempotencyKeys(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	store := config.Store.(*kvtest.Store)
+	store.SetClusterVersion(clusterversion.CallerKinds - 1)
+	f := startServer(t, config)
+	require.NoError(t, f.deployModule("app", `
+		export const echo = mutation({ args: { text: v.string() }, handler: (_, { text }) => text });
+		const args = { text: v.string(), key: v.string() };
+		export const echoOnce = action({ args, handler: async (ctx, { text, key }) => {
+			const result = await ctx.runMutation("app:echo", { text }, { idempotencyKey: key });
+			console.log(text + " got " + result);
+			return result;
+		} });
+		export const schedule = mutation({ args, handler: (ctx, args) => ctx.scheduler.runAfter(0, "app:echoOnce", args) });`))
+	anonymous := f.connect("")
+	requireResult := func(caller *client.Client, key, text, expected string) {
+		t.Helper()
+		f.requireAction(caller, "app:echoOnce", object{"key": key, "text": text}, fmt.Sprintf("%q", expected))
+	}
+	requireResult(f.admin, "old", "before", "before")
+	requireResult(anonymous, "old", "again", "before") // as on a server of the previous release
+
+	store.SetClusterVersion(clusterversion.CallerKinds)
+	requireResult(f.admin, "old", "again", "before")
+	requireResult(anonymous, "old", "again", "before")
+	_, err := f.admin.Mutate(t.Context(), "app:schedule", object{"key": "new", "text": "job"})
+	require.NoError(t, err)
+	f.waitUntil(func() bool { return len(f.listJobs()) == 0 })
+	require.Contains(t, f.log.String(), "job got job")
+	requireResult(anonymous, "new", "anonymous", "anonymous")
+	requireResult(f.admin, "new", "admin", "admin")
+	requireResult(anonymous, "new", "again", "anonymous")
+	requireResult(f.admin, "new", "again", "admin")
+}
