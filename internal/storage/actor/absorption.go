@@ -84,7 +84,7 @@ func (a *actor) absorbSource(merge *format.Merge) {
 // finishMerge follows the checkpoint of an entry that has absorbed the source, in the same batch.
 func (a *actor) finishMerge() {
 	sourceID := a.source.Region.Id
-	a.dataVersion.Add(1) // the floor of versions may have risen
+	a.observeSpanChange()
 	a.deleteSource(a.source.Region.End)
 	a.disk.Flush()
 	a.table.setSpan(a.regionID, a.replica.State.Region)

@@ -93,6 +93,8 @@ type Tuning struct {
 	// CheckpointInterval is the longest time between two checkpoints. Applied entries stay in the Raft log for one more
 	// while every replica is live.
 	CheckpointInterval time.Duration
+	// SweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
+	SweepStepCount int
 	// MinRangeDeletionCount is the number of adjacent versions from which a sweep deletes their range. Each such deletion slows reads until a flush.
 	MinRangeDeletionCount int
 	// FragmentBytes is the size from which an append travels in fragments, and their size.
@@ -124,6 +126,7 @@ type Tuning struct {
 
 // WithDefaults replaces the zero values.
 func (t Tuning) WithDefaults() Tuning {
+	t.SweepStepCount = cmp.Or(t.SweepStepCount, 4096)
 	t.MinRangeDeletionCount = cmp.Or(t.MinRangeDeletionCount, 256)
 	t.WorkerCount = cmp.Or(t.WorkerCount, max(2, runtime.GOMAXPROCS(0)))
 	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, placement.DefaultMaxRegionBytes)

@@ -109,6 +109,13 @@ func (a *actor) endOutgoingTransfer(transfer *outgoingTransfer, isInstalled bool
 	}
 }
 
+// observeSpanChange follows a split or a merge. It ends the work that has chosen its keys by the former span: reads, a step of a
+// sweep, and an incoming snapshot, which would erase the rows of another region or leave rows without a region.
+func (a *actor) observeSpanChange() {
+	a.dataVersion.Add(1)
+	a.closeIncomingTransfer()
+}
+
 // cancelResumableTransfers precedes the loss of keys, whose rows those transfers would no longer find.
 func (a *actor) cancelResumableTransfers() {
 	for _, transfer := range a.transfers.outgoing {
@@ -137,7 +144,7 @@ func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk)
 	if ack.IsRefused, a.transfers.progressTime = isRefused, a.now; !isNext || !chunk.IsLast {
 		return
 	}
-	a.replica.Process() // which may apply a split
+	a.replica.Process() // which may apply a split or a merge
 	if ack.IsRefused = !isCurrent(); !ack.IsRefused {
 		a.replica.StepSnapshot(receiver.First.Message, receiver.First.Region)
 		a.closeIncomingTransfer()

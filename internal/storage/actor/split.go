@@ -171,8 +171,7 @@ func (l *leader) endSplit(failure *wire.Failure) {
 func (a *actor) finishSplit(effects *entryEffects) {
 	m, state := &a.maintenance, a.replica.State
 	isCampaigning := effects.split.LeaderStoreId == a.table.Peers.GetStoreID() && a.leader != nil
-	a.dataVersion.Add(1)
-	a.closeIncomingTransfer() // it would erase the other parts
+	a.observeSpanChange()
 	a.cancelResumableTransfers()
 	a.replica.UpdateMembers()
 	m.loadWindowTime, m.busyTime, a.isStatusChanged = a.now, 0, true

@@ -11,9 +11,6 @@ import (
 	"github.com/readset/readset/internal/storage/region"
 )
 
-// sweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
-const sweepStepCount = 4096
-
 // sweep deletes the versions that no read at or above a region's floor can see, from the spans that region.State has queued.
 // Replicas sweep independently, since the log has already told them all to refuse reads below that floor. A replica has a sweep
 // while it holds Table.isSweeping.
@@ -38,6 +35,12 @@ func (a *actor) endSweep() {
 	a.maintenance.sweep = nil
 }
 
+// ownsRows reports whether the replica's rows follow its own log. The rows of a frozen region may belong to its target already. And a
+// piece of a snapshot may end between a tombstone and the versions that it hides, which the next piece brings.
+func (a *actor) ownsRows() bool {
+	return a.replica.State.Freeze == nil && a.transfers.partial.IsEmpty()
+}
+
 func (a *actor) advanceSweep() {
 	m, state := &a.maintenance, a.replica.State
 	if state == nil {
@@ -46,7 +49,7 @@ func (a *actor) advanceSweep() {
 	span, isPending := state.GetNextSweep()
 	switch {
 	case m.sweep != nil && m.sweep.isReading:
-	case !isPending || state.Freeze != nil: // the rows of a frozen region may belong to its target already
+	case !isPending || !a.ownsRows():
 		a.endSweep()
 	case m.sweep != nil || a.table.isSweeping.CompareAndSwap(false, true):
 		m.sweep = cmp.Or(m.sweep, &sweep{})
@@ -64,14 +67,14 @@ type garbage struct {
 	laterKeys    [][]byte // see mvcc.Garbage.Delete
 }
 
-func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, retainedKeys map[string]bool) (found garbage, err error) {
-	if found.Garbage, err = mvcc.FindGarbage(reader, span, floors.GetVersion(), sweepStepCount, retainedKeys); err != nil {
+func findGarbage(reader engine.Reader, span kv.Span, floors *format.Floors, maxCount int, retainedKeys map[string]bool) (found garbage, err error) {
+	if found.Garbage, err = mvcc.FindGarbage(reader, span, floors.GetVersion(), maxCount, retainedKeys); err != nil {
 		return found, err
 	}
 	if found.ResumeKey != nil {
 		span.End = found.ResumeKey
 	}
-	expired, err := region.FindExpiredRequests(reader, span, floors.GetRequestMillis(), sweepStepCount)
+	expired, err := region.FindExpiredRequests(reader, span, floors.GetRequestMillis(), maxCount)
 	if expired.ResumeKey != nil {
 		found.ResumeKey = expired.ResumeKey
 	}
@@ -86,13 +89,13 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 	s.isReading = true
 	state.WatchWrites()
 	a.StartTask(func() (err error) {
-		found, err = findGarbage(reader, span, floors, retainedKeys)
+		found, err = findGarbage(reader, span, floors, a.table.Tuning.SweepStepCount, retainedKeys)
 		return err
 	}, func() {
 		a.WakeBy(a.now + peer.TickInterval)
 		s.isReading, found.laterKeys = false, state.TakeWatchedWrites()
 		// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
-		if a.dataVersion.Load() == dataVersion {
+		if a.dataVersion.Load() == dataVersion && a.ownsRows() {
 			a.deleteGarbage(s, span, found)
 		}
 	})

@@ -94,6 +94,7 @@ func TestTransferReplacesExactlyTheRegionInOneDurableStep(t *testing.T) {
 	}{
 		"empty replica, one batch":    {nil, nil, 3},
 		"empty replica, ingestion":    {nil, nil, 100},
+		"rows without a region":       {nil, []string{"b", "k"}, 3},
 		"old state":                   {descriptor, []string{"b", "k"}, 3},
 		"old state from before split": {&wire.Region{Id: regionID, Start: []byte("b"), End: []byte("t")}, []string{"k", "p"}, 3},
 	} {
@@ -105,7 +106,8 @@ func TestTransferReplacesExactlyTheRegionInOneDurableStep(t *testing.T) {
 			maps.Copy(expected, listPairs(source, keys.GetReplicatedSpans(descriptor)...))
 			encoded, err := logState.MarshalVT()
 			require.NoError(t, err)
-			if expected[string(keys.GetLogState(regionID))] = string(encoded); test.replaced != nil {
+			expected[string(keys.GetLogState(regionID))] = string(encoded)
+			if test.oldPrefixes != nil {
 				writeRegion(target, regionID, "outdated", 3, test.oldPrefixes...)
 			}
 			before, sender := listPairs(target, kv.KeySpace), newSender(limits, source)

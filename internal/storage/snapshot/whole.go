@@ -23,13 +23,14 @@ type wholeStager struct {
 	store         engine.Engine
 	ingestion     engine.Ingestion
 	maxBatchBytes int
-	// While isSmall, the pairs stay in memory.
+	// While isSmall, the pairs stay in memory. They are then written by a batch, which deletes nothing.
 	isSmall bool
 	pairs   kv.PackedPairs
 }
 
 func newWholeStager(limits *Limits, target Target, first *wire.SnapshotChunk) *wholeStager {
-	s := &wholeStager{first: first, store: target.Engine, maxBatchBytes: maxBatchChunkCount * limits.ChunkBytes, isSmall: target.Replaced == nil}
+	s := &wholeStager{first: first, store: target.Engine, maxBatchBytes: maxBatchChunkCount * limits.ChunkBytes}
+	s.isSmall = target.Replaced == nil && !hasRows(s.store, first.Region)
 	// A replica that missed splits is wider than the snapshot, and drops the rest as well.
 	replaced := target.Replaced
 	if bytes.Compare(replaced.GetEnd(), first.Region.End) <= 0 {
@@ -41,6 +42,17 @@ func newWholeStager(limits *Limits, target Target, first *wire.SnapshotChunk) *w
 	s.ingestion, err = s.store.NewIngestion(spans)
 	disk.Check(err)
 	return s
+}
+
+// hasRows reports whether the span of an empty replica has rows or request records, which an earlier release could leave without a region.
+func hasRows(reader engine.Reader, region *wire.Region) (isFound bool) {
+	for _, span := range keys.GetReplicatedSpans(region) {
+		disk.ScanReader(reader, span, func(_, _ []byte) bool {
+			isFound = true
+			return false
+		})
+	}
+	return isFound
 }
 
 func (s *wholeStager) stageChunk(chunk *wire.SnapshotChunk) bool {

@@ -2,7 +2,7 @@
 // its rows in pieces, which any replica may read at any later index, and finally continues with the log from the state's index.
 //
 // The log is the committed one. The writes to one key are logged in timestamp order, since a lock ends only once its resolve is
-// queued for the log. So a version's timestamp is its index here. Each piece is one key.
+// queued for the log. So a version's timestamp is its index here. A piece ends after a key, or after one of its versions.
 package snapshot
 
 import "github.com/readset/readset/internal/testing/model"
@@ -15,6 +15,7 @@ const (
 
 	goalRowsAhead  = "a snapshot is installed with a row from after its index"
 	goalResumption = "a snapshot is installed after a crash between its pieces"
+	goalDividedKey = "a piece ends between two versions of a key"
 )
 
 // defect removes one rule from the protocol.
@@ -25,6 +26,7 @@ const (
 	pieceKeepsWrittenMark  defect = "piece-keeps-the-mark-of-rows-written-ahead"
 	senderBehindState      defect = "sender-has-not-applied-the-index"
 	newStateKeepsOldPieces defect = "later-state-keeps-earlier-pieces"
+	sweepBetweenPieces     defect = "sweep-continues-between-pieces"
 )
 
 type entryKind uint8
@@ -50,7 +52,9 @@ type state struct {
 	// writtenIndex is the entry whose row it wrote ahead while it led, or 0. Only memory has this mark.
 	writtenIndex uint8
 	// partialIndex is the index of the stored state, or 0.
-	partialIndex, pieceCount uint8
+	partialIndex uint8
+	// The pieces have replaced the keys below resumeKey, and the versions of resumeKey from resumeVersion on, unless that is 0.
+	resumeKey, resumeVersion uint8
 
 	hasCrashedMidway, hasResumed, hasInstalledRowsAhead bool
 }
@@ -92,7 +96,9 @@ func (s *state) sweepVersions(versions model.Set, floor uint8) model.Set {
 	return versions & (model.NewRange(floor, maxLogLength) | model.NewSet(s.readValue(versions, floor)))
 }
 
-func (s *state) dropPartial() { s.partialIndex, s.pieceCount, s.hasCrashedMidway = 0, 0, false }
+func (s *state) dropPartial() {
+	s.partialIndex, s.resumeKey, s.resumeVersion, s.hasCrashedMidway = 0, 0, 0, false
+}
 
 func (p *protocol) AddSteps(s state, steps *model.Steps[state]) {
 	if s.lastIndex < p.logLength {
@@ -119,12 +125,14 @@ func (p *protocol) addReplicaSteps(s state, steps *model.Steps[state]) {
 			next.rows[key].Add(next.writtenIndex)
 			steps.Add(next, "the replica leads, and writes the row of entry %d ahead", next.writtenIndex)
 		}
-		next := s
-		next.rows[key] = s.sweepVersions(s.rows[key], s.getFloor(s.appliedIndex))
-		steps.Add(next, "the replica sweeps key %d", key)
+		if s.partialIndex == 0 || p.defect == sweepBetweenPieces {
+			next := s
+			next.rows[key] = s.sweepVersions(s.rows[key], s.getFloor(s.appliedIndex))
+			steps.Add(next, "the replica sweeps key %d", key)
+		}
 	}
 	s.appliedIndex, s.writtenIndex = s.checkpointIndex, 0
-	s.hasCrashedMidway = s.hasCrashedMidway || s.pieceCount == 1
+	s.hasCrashedMidway = s.hasCrashedMidway || s.resumeKey == 1
 	steps.Add(s, "the replica crashes")
 }
 
@@ -154,7 +162,7 @@ func (p *protocol) addTransferSteps(s state, steps *model.Steps[state]) {
 	}
 	switch {
 	case s.partialIndex == 0:
-	case s.pieceCount < keyCount:
+	case s.resumeKey < keyCount:
 		p.addPieceSteps(s, steps)
 	default:
 		s.appliedIndex, s.checkpointIndex, s.writtenIndex = s.partialIndex, s.partialIndex, 0
@@ -165,20 +173,33 @@ func (p *protocol) addTransferSteps(s state, steps *model.Steps[state]) {
 }
 
 func (p *protocol) addPieceSteps(s state, steps *model.Steps[state]) {
-	key, firstIndex := s.pieceCount, s.partialIndex
+	key, firstIndex := s.resumeKey, s.partialIndex
 	if p.defect == senderBehindState {
 		firstIndex--
 	}
-	s.pieceCount++
 	if p.defect != pieceKeepsWrittenMark {
 		s.writtenIndex = 0
 	}
 	for index := firstIndex; index <= s.lastIndex; index++ {
-		s.rows[key] = s.listVersions(key, index)
-		steps.Add(s, "key %d arrives from a replica at index %d", key, index)
-		s.rows[key] = s.sweepVersions(s.rows[key], s.getFloor(index))
-		steps.Add(s, "key %d arrives from a replica at index %d that has swept it", key, index)
+		versions := s.listVersions(key, index)
+		addPiecesOfSender(s, versions, index, steps)
+		addPiecesOfSender(s, s.sweepVersions(versions, s.getFloor(index)), index, steps)
 	}
+}
+
+// addPiecesOfSender adds each next piece from a replica at index that has versions of the current key. The newest version comes first.
+func addPiecesOfSender(s state, versions model.Set, index uint8, steps *model.Steps[state]) {
+	key, remaining := s.resumeKey, model.NewRange(0, maxLogLength)
+	if s.resumeVersion != 0 {
+		remaining = model.NewRange(0, s.resumeVersion-1)
+	}
+	for last := range (versions & remaining).All() {
+		next, replaced := s, remaining&^model.NewRange(0, last-1)
+		next.rows[key], next.resumeVersion = s.rows[key]&^replaced|versions&replaced, last
+		steps.Add(next, "key %d arrives down to version %d from a replica at index %d", key, last, index)
+	}
+	s.rows[key], s.resumeKey, s.resumeVersion = s.rows[key]&^remaining|versions&remaining, key+1, 0
+	steps.Add(s, "the rest of key %d arrives from a replica at index %d, with %d versions", key, index, uint8((versions & remaining).GetCount()))
 }
 
 func (*protocol) FindViolation(s *state, _ bool) model.Property {
@@ -198,4 +219,5 @@ func (*protocol) FindViolation(s *state, _ bool) model.Property {
 func (*protocol) VisitGoals(s *state, visit func(string, bool)) {
 	visit(goalRowsAhead, s.hasInstalledRowsAhead)
 	visit(goalResumption, s.hasResumed)
+	visit(goalDividedKey, s.resumeVersion > 1 && s.listVersions(s.resumeKey, s.resumeVersion-1) != 0)
 }

@@ -7,16 +7,16 @@ import (
 )
 
 func TestProtocolIsSafe(t *testing.T) {
-	model.RequireSafe(t, &protocol{logLength: 4}, goalRowsAhead, goalResumption)
+	model.RequireSafe(t, &protocol{logLength: 4}, goalRowsAhead, goalResumption, goalDividedKey)
 }
 
 func TestProtocolIsSafeWithALongerLog(t *testing.T) {
 	model.SkipUnlessLarge(t)
-	model.RequireSafe(t, &protocol{logLength: maxLogLength}, goalRowsAhead, goalResumption)
+	model.RequireSafe(t, &protocol{logLength: maxLogLength}, goalRowsAhead, goalResumption, goalDividedKey)
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, defect := range []defect{applyKeepsPartial, pieceKeepsWrittenMark, senderBehindState, newStateKeepsOldPieces} {
+	for _, defect := range []defect{applyKeepsPartial, pieceKeepsWrittenMark, senderBehindState, newStateKeepsOldPieces, sweepBetweenPieces} {
 		t.Run(string(defect), func(t *testing.T) { model.RequireViolation(t, &protocol{logLength: 4, defect: defect}, exactReads) })
 	}
 }
