@@ -477,7 +477,8 @@ func (x *ReadRange) GetIsBackground() bool {
 // Ingest stores pairs of a restore at the timestamp of stamp, without a transaction, an intent or a change in the feed. Answer: Done.
 //
 // That is safe because stamp has kv.RestoringFlag. No server reads a table, or caches one, until a later stamp. And a leader refuses the
-// request if its log may have a later write, so a copy that is delayed beyond a delete cannot bring a row back.
+// request if its log may have a later write, so a copy that is delayed beyond a delete cannot bring a row back. It also refuses until
+// it has raised the oracle's fence, so no deposed leader serves a read at that later stamp.
 type Ingest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RegionId        uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`

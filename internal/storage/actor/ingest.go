@@ -17,6 +17,10 @@ func (l *leader) receiveIngest(to wire.Requester, request *wire.Ingest) {
 	default:
 		failure = l.state.CheckIngest(request.CompressedPairs)
 	}
+	if failure == nil && !l.transactions.HasRaisedFence() {
+		l.transactions.RaiseFence(l.Uint64())
+		failure = wire.NewFailure(wire.Failure_CONFLICT, "the leader of region %d has yet to raise the oracle's fence", l.regionID)
+	}
 	if failure != nil {
 		l.Reply(to, failure.ToMessage())
 		return

@@ -90,6 +90,8 @@ type Manager struct {
 	// hasGrant ends the marking of requests that raises the oracle's fence.
 	hasGrant   bool
 	mergeCount int // in this term
+	// fenceRequestID is set while RaiseFence awaits its grant.
+	fenceRequestID *kv.TransactionID
 	// stayingSpan is set while a split keeps new transactions from the other keys.
 	stayingSpan  *kv.Span
 	splitWaiters []func()
@@ -237,6 +239,9 @@ func (m *Manager) Tick() {
 // Stop ends the term. Its locks end with it, which is safe because the leader serves no more reads, and the next one
 // finds every surviving proposal in its log.
 func (m *Manager) Stop(failure *wire.Failure) {
+	if m.fenceRequestID != nil {
+		m.Leader.CancelGrant(*m.fenceRequestID)
+	}
 	for len(m.transactions) > 0 {
 		if t := m.transactions[len(m.transactions)-1]; t.phase < phaseProposed {
 			m.refuse(t, failure.CloneVT())
@@ -330,11 +335,4 @@ func (m *Manager) IsSplitStalled() bool {
 // EndSplit ends the effect of BeginSplit.
 func (m *Manager) EndSplit() {
 	m.ready, m.splitWaiters, m.stayingSpan = append(m.ready, m.splitWaiters...), nil, nil
-}
-
-// ObserveMerge marks requests for timestamps again, until a later request has its grant. A deposed leader of the source, whose
-// replica was removed, has not heard of the freeze, and its successor may never have raised the oracle's fence.
-func (m *Manager) ObserveMerge() {
-	m.hasGrant = false
-	m.mergeCount++
 }

@@ -333,7 +333,7 @@ func (m *Manager) requestTimestamp(t *transaction) {
 }
 
 func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
-	m.hasGrant = m.hasGrant || t.mergeCount == m.mergeCount
+	m.observeGrant(t.mergeCount)
 	if t.phase != phaseLocked {
 		return
 	}

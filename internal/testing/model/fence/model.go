@@ -2,7 +2,7 @@
 // child elects a leader before the parent's leader has applied the split.
 //
 // Readers read one key, which a split moves to the child. A transaction writes that key, or another in
-// the same region. Locks hold back reads as in package commit.
+// the same region. Locks hold back reads as in package commit. An ingestion writes the key without a lock or a grant.
 package fence
 
 import "github.com/readset/readset/internal/testing/model"
@@ -13,6 +13,7 @@ const (
 	goalDeposedRead = "a deposed leader serves a read above the timestamp for which it is confirmed"
 	goalEarlyChild  = "the child commits while the parent's leader has not applied the split"
 	goalUnmarked    = "a successor commits with an unmarked grant"
+	goalIngestion   = "a successor ingests the key"
 )
 
 // defect removes one rule from the protocol.
@@ -31,6 +32,7 @@ const (
 	lateReadIndex       defect = "read-index-confirms-later-timestamps"
 	noOwnTermEntry      defect = "leader-serves-before-its-first-entry"
 	noSplitBlock        defect = "split-blocks-no-reads"
+	unfencedIngestion   defect = "ingestion-needs-no-grant"
 )
 
 const (
@@ -44,6 +46,7 @@ type protocol struct {
 	// timestampCount bounds the timestamps issued, the start of the oracle's second term included.
 	timestampCount        uint8
 	hasSplit, hasFailover bool
+	hasIngestion          bool
 	defect                defect
 }
 
@@ -219,6 +222,9 @@ func (p protocol) addCurrentLeaderSteps(s *state, leaderID uint8, steps *steps) 
 		}
 		p.add(steps, &next, "leader %d applies transaction %d, and is confirmed for %d", leaderID, uint8(id), timestamp)
 	}
+	if p.hasIngestion && p.canIssue(s) {
+		p.addIngestionSteps(s, leaderID, steps)
+	}
 	if p.hasSplit && !l.isChild {
 		p.addSplitStep(s, leaderID, steps)
 	}
@@ -237,6 +243,23 @@ func (p protocol) addCurrentLeaderSteps(s *state, leaderID uint8, steps *steps) 
 		next.leaders[leaderID].isDeposed = true
 		next.startLeader(successor)
 		p.add(steps, &next, "leader %d succeeds leader %d", s.leaderCount, leaderID)
+	}
+}
+
+// addIngestionSteps dates an ingested version at the end of its restore, since no reader has an earlier timestamp.
+func (p protocol) addIngestionSteps(s *state, leaderID uint8, steps *steps) {
+	l, next := s.leaders[leaderID], *s
+	if !l.hasGrant {
+		timestamp := next.oracle.Issue(s.oracle.GetTerm(), true)
+		next.leaders[leaderID].hasGrant = true
+		p.add(steps, &next, "leader %d accepts the marked grant %d, for no transaction", leaderID, timestamp)
+	}
+	if l.split == noSplit && (l.hasGrant || p.defect == unfencedIngestion) {
+		next = *s
+		timestamp := next.oracle.Issue(s.oracle.GetTerm(), false)
+		next.versions.Add(timestamp)
+		next.leaders[leaderID].versions.Add(timestamp)
+		p.add(steps, &next, "leader %d ingests the key, and the restore ends at %d", leaderID, timestamp)
 	}
 }
 
@@ -308,4 +331,5 @@ func (p protocol) VisitGoals(s *state, visit func(string, bool)) {
 	visit(goalDeposedRead, first.isDeposed && p.getMaxRead(s, 0) > first.confirmed)
 	visit(goalEarlyChild, first.split == splitProposed && !first.isDeposed && second.versions != first.versions && second.isChild)
 	visit(goalUnmarked, second.versions&^first.versions&^s.oracle.Fences != 0)
+	visit(goalIngestion, p.transactionCount == 0 && second.versions&^first.versions != 0)
 }

@@ -10,11 +10,13 @@ var (
 	failover   = protocol{leaderCount: 2, transactionCount: 2, timestampCount: 4, hasFailover: true}
 	reelection = protocol{leaderCount: 3, transactionCount: 2, timestampCount: 3}
 	split      = protocol{leaderCount: 3, transactionCount: 1, timestampCount: 3, hasSplit: true, hasFailover: true}
+	ingestion  = protocol{leaderCount: 3, timestampCount: 5, hasSplit: true, hasFailover: true, hasIngestion: true}
 )
 
 func TestProtocolIsSafe(t *testing.T) {
 	t.Run("failover", func(t *testing.T) { model.RequireSafe(t, failover, goalDeposedRead, goalUnmarked) })
 	t.Run("split", func(t *testing.T) { model.RequireSafe(t, split, goalEarlyChild) })
+	t.Run("ingestion", func(t *testing.T) { model.RequireSafe(t, ingestion, goalIngestion) })
 }
 
 func TestProtocolIsSafeWithLargeBounds(t *testing.T) {
@@ -43,6 +45,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		markPerStore:        reelection,
 		childWithoutMarks:   split,
 		noSplitBlock:        split,
+		unfencedIngestion:   ingestion,
 	} {
 		bounds.defect = defect
 		t.Run(string(defect), func(t *testing.T) { model.RequireViolation(t, bounds, exactReads) })
