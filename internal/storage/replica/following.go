@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,6 +16,7 @@ const (
 	burstHeartbeatCount = 3
 	// abandonedTimeout is how long a leader waits for a quorum before it believes that it has been removed.
 	abandonedTimeout = 3 * time.Second
+	unloggedIndex    = math.MaxUint64
 )
 
 // following is how a leader keeps its followers up to date. It sends heartbeats only while one is behind, and no message
@@ -33,13 +35,17 @@ type following struct {
 	unsettledIndex uint64
 	// repeatIndex is the applied index at the last call of RepeatCommitIndex.
 	repeatIndex uint64
-	// proposedGeneration is that of the descriptor proposed last in this term.
-	proposedGeneration uint64
+	// membershipIndex is at or above the index of the last change of membership that was proposed in this term. It is
+	// unloggedIndex until the log has that entry.
+	membershipIndex uint64
 }
 
 func (r *Replica) observeProposal() {
 	if f := &r.following; f.hasUrgentProposal {
 		f.urgentIndex, f.hasUrgentProposal = r.Log.GetLastIndex(), false
+	}
+	if r.following.membershipIndex == unloggedIndex {
+		r.following.membershipIndex = r.Log.GetLastIndex()
 	}
 	r.armCheck(r.Log.GetLastIndex())
 }

@@ -58,7 +58,9 @@ func (r *Replica) ExtendOperation() {
 // returns the successor and the operation that this one has to finish.
 func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Operation) {
 	op, timeout, storeID := r.operation, operationTimeout, r.Peers.GetStoreID()
-	isProposing := r.following.proposedGeneration > r.State.Region.Generation
+	// The generation does not tell whether a proposal has ended. A merge or its abort also raises it, after which the proposal
+	// fails, and Raft replaces a proposal by an empty entry while an earlier change is not applied.
+	isProposing := r.following.membershipIndex > r.GetAppliedIndex()
 	if r.isJoint() { // also if an earlier leader began it
 		if r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval); !isProposing {
 			r.leaveJoint()
@@ -183,7 +185,7 @@ func (r *Replica) proposeDescriptor(next *wire.Region, newChange func(context []
 	next.Generation++
 	context, err := format.NewRegion(next).MarshalVT()
 	if err == nil && r.raft.ProposeConfChange(newChange(context)) == nil {
-		r.following.proposedGeneration, r.following.hasUrgentProposal = next.Generation, true
+		r.following.membershipIndex, r.following.hasUrgentProposal = unloggedIndex, true
 		r.ExtendOperation()
 	}
 }
