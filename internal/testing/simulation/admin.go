@@ -106,8 +106,11 @@ func (w *world) findRegion(key []byte) *wire.RegionReport {
 	})]
 }
 
-// drawSplitKey returns a key of the application, a key between two, or one among the request records.
+// drawSplitKey returns a key of the application, a key between two, or one among the request records or the cold keys.
 func (w *world) drawSplitKey() []byte {
+	if w.config.hasColdKeys && w.DrawBool(0.75) {
+		return w.drawColdPrefix()
+	}
 	key := choose(w, application.ListKeys()...)
 	return choose(w, key, key, key, kv.GetSuccessor(key), []byte{kv.RequestPrefix, byte(w.Random.Uint32())})
 }

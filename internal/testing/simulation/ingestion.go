@@ -85,10 +85,15 @@ func (r *restorer) deleteKeys(start, end int) {
 		deletes = append(deletes, kv.Pair{Key: getIngestedKey(index)})
 		delete(r.expected, string(getIngestedKey(index)))
 	}
-	// The read makes an attempt that is delayed beyond the next ingestion conflict with its repetition.
-	r.retryAtFreshStamp("delete ingested keys", func(stamp kv.Stamp) error {
-		priority := kv.Priority{Timestamp: stamp.Timestamp, Nonce: r.Random.Uint64()}
-		_, err := r.admin.Commit(&kv.Transaction{Snapshot: stamp, Priority: priority, Reads: kv.SpanSet{{Start: deletes[0].Key}}, Writes: deletes}, time.Second)
+	r.commitWrites(deletes...)
+}
+
+// commitWrites commits ascending writes through the admin client, and returns once that is acknowledged.
+func (w *world) commitWrites(writes ...kv.Pair) {
+	// The read makes an attempt that is delayed beyond the next write conflict with its repetition.
+	w.retryAtFreshStamp("commit writes", func(stamp kv.Stamp) error {
+		priority := kv.Priority{Timestamp: stamp.Timestamp, Nonce: w.Random.Uint64()}
+		_, err := w.admin.Commit(&kv.Transaction{Snapshot: stamp, Priority: priority, Reads: kv.SpanSet{{Start: writes[0].Key}}, Writes: writes}, time.Second)
 		return err
 	})
 }
@@ -112,14 +117,14 @@ func (r *restorer) checkKeys() {
 	}
 }
 
-func (r *restorer) retryAtFreshStamp(action string, attempt func(kv.Stamp) error) {
-	for ; ; r.sleepBetween(time.Millisecond, 50*time.Millisecond) {
-		stamp, err := r.admin.GetFreshStamp(time.Second)
+func (w *world) retryAtFreshStamp(action string, attempt func(kv.Stamp) error) {
+	for ; ; w.sleepBetween(time.Millisecond, 50*time.Millisecond) {
+		stamp, err := w.admin.GetFreshStamp(time.Second)
 		if err == nil {
 			err = attempt(stamp)
 		}
 		if err == nil || errors.Is(err, kv.ErrInvalid) {
-			r.requireSuccess(action, err)
+			w.requireSuccess(action, err)
 			return
 		}
 	}

@@ -52,6 +52,15 @@ func newCommandKind(name string, isMatch func(*format.Command) bool) messageKind
 	return newEntryKind(name, func(entry *wire.LogEntry) bool { return slices.ContainsFunc(listCommands(entry), isMatch) })
 }
 
+// newLaterChunkKind matches the chunks of a snapshot that its recipient has accepted.
+func newLaterChunkKind(regionID uint64) messageKind {
+	return messageKind{"later snapshot chunks", func(message *wire.Message) bool {
+		return slices.ContainsFunc(message.GetPeerBatch().GetSnapshotChunks(), func(chunk *wire.SnapshotChunk) bool {
+			return chunk.RegionId == regionID && chunk.Sequence > 1
+		})
+	}}
+}
+
 // isPrepareNotice reports whether message is an answer that no recovery asked for. Such messages do the work of a resolve.
 func isPrepareNotice(message *wire.Message) bool {
 	return message.GetRecoveryAnswer() != nil && message.RequestId == 0
@@ -101,6 +110,8 @@ var (
 	mergeSteps     = newBodyKind[*wire.Message_MergeStep]("merge steps")
 	mergeCommits   = messageKind{"requests to commit a merge", func(message *wire.Message) bool { return message.GetMergeStep().GetKind() == wire.MergeStep_COMMIT }}
 	operations     = newBodyKind[*wire.Message_Operation]("operations")
+	moveRequests   = messageKind{"move requests", func(message *wire.Message) bool { return len(message.GetOperation().GetVoterStoreIds()) > 0 }}
+	splitRequests  = newBodyKind[*wire.Message_Split]("split requests")
 
 	messageKinds = []messageKind{
 		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
@@ -151,13 +162,23 @@ func (w *world) interceptMessages(filter messageFilter, verdict network.Verdict)
 // dropMessages drops the selected messages, and not the rest of their packets.
 func (w *world) dropMessages(filter messageFilter) (remove func()) {
 	w.logger.Info("drop messages", "kind", filter.kind.name, "from", filter.from, "to", filter.to)
+	return w.separateMessages(filter, dropVerdict)
+}
+
+// deferMessages holds back the packets with the selected messages until deliver is called, and lets a copy of their other messages pass.
+func (w *world) deferMessages(filter messageFilter) (deliver func()) {
+	w.logger.Info("defer messages", "kind", filter.kind.name, "from", filter.from, "to", filter.to)
+	return w.separateMessages(filter, deferVerdict)
+}
+
+func (w *world) separateMessages(filter messageFilter, verdict network.Verdict) (remove func()) {
 	return w.network.AddRule(func(packet network.Packet) network.Verdict {
 		if !filter.matches(packet) {
 			return network.Verdict{}
 		}
-		rest := packet.Envelope.CloneVT()
-		rest.Messages = slices.DeleteFunc(rest.Messages, filter.kind.matches)
-		return network.Verdict{IsDropped: true, Substitute: rest}
+		verdict.Substitute = packet.Envelope.CloneVT()
+		verdict.Substitute.Messages = slices.DeleteFunc(verdict.Substitute.Messages, filter.kind.matches)
+		return verdict
 	})
 }
 

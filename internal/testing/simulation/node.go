@@ -46,7 +46,7 @@ func (n *node) start() {
 	n.engine = engine.NewMemory(n.process, n.image)
 	n.engine.SetSyncDelay(w.config.syncDelay)
 	config := storage.Config{
-		Host: n.process, Engine: n.engine, Address: n.address, Zone: n.zone, JoinAddresses: w.listNodeAddresses(),
+		Host: n.process, Engine: newCheckedEngine(n), Address: n.address, Zone: n.zone, JoinAddresses: w.listNodeAddresses(),
 		Logger: logger, Tuning: w.config.tuning, OnFailure: n.handleFailure,
 		Mesh: mesh.New(n.process, w.network.NewTransport(n.process, n.address), mesh.Options{Address: n.address, CanRelay: true, Logger: logger}),
 	}

@@ -59,6 +59,14 @@ func listScenarios() []scenario {
 		{name: "change-log-under-changes", configure: useTime, run: withChangeReader((*world).runFaultsDuringChanges)},
 		{name: "ingestion-under-overlapping", configure: useTime, run: withRestorer((*world).runOverlappingFaults)},
 		{name: "ingestion-under-changes", configure: useTime, run: withRestorer((*world).runFaultsDuringChanges)},
+		{name: "cold-keys-under-overlapping", configure: useColdKeys, run: withColdKeys((*world).runOverlappingFaults)},
+		{name: "cold-keys-under-changes", configure: useColdKeys, run: withColdKeys((*world).runFaultsDuringChanges)},
+		{name: "sweeps-during-snapshots", configure: useColdKeysInPieces, run: withColdKeys(runSweepsDuringSnapshots)},
+		{name: "delayed-entries", configure: useRegionPairs, run: withColdKeys(runDelayedEntries)},
+		{name: "delayed-merges", configure: useRegionPairsWithoutPieces, run: withColdKeys(runDelayedMerges)},
+		{name: "paired-changes", configure: useRegionPairs, run: withColdKeys(runPairedChanges)},
+		{name: "moves-beside-merges", configure: useRegionPairs, run: withColdKeys(runMovesBesideMerges)},
+		{name: "stale-leader-ingestion", configure: useScriptedCommits, run: runStaleLeaderOfIngestion},
 	})
 }
 

@@ -121,6 +121,33 @@ func commitBeforeOracleElection(w *world, l layout) {
 	w.moveRegion(wire.SystemRegionID, l.b, l.a, l.c)
 }
 
+// runStaleLeaderOfIngestion asks a stale leader for a key that its successor has ingested. That successor has committed nothing.
+func runStaleLeaderOfIngestion(w *world) {
+	l, s := w.prepareStaleLeader(), w.servers[0]
+	defer w.beginOutage(history.Outage{})()
+	defer w.deposeRowLeader(l)()
+	pair := kv.Pair{Key: getIngestedKey(0), Value: []byte("restored")}
+	w.retryAtFreshStamp("ingest", func(stamp kv.Stamp) error {
+		stamp.CatalogVersion |= kv.RestoringFlag
+		_, err := w.admin.Ingest(stamp, []kv.Pair{pair}, time.Second)
+		return err
+	})
+	done, store, isMissing := w.process.NewSignal(), s.store.Store, false
+	s.process.Go(func() { // the history, which knows no ingested key, does not see this read
+		defer done.Notify()
+		stamp, err := store.GetFreshStamp(staleReadTimeout)
+		if err == nil {
+			results, err := store.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: pair.Key}}}, staleReadTimeout)
+			isMissing = err == nil && len(results[0].Pairs) == 0
+		}
+	})
+	done.Wait(host.Forever)
+	if isMissing {
+		w.fail("violation of a restore (exact keys) at %v: a read does not find the ingested key %q", w.PeekTime(), pair.Key)
+	}
+	w.commitWrites(kv.Pair{Key: pair.Key})
+}
+
 // runLateConfirmations gives a stale leader a quorum for an entry and for a confirmation that it sent before it was
 // replaced, while a later read waits.
 func runLateConfirmations(w *world) {

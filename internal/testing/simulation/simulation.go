@@ -90,6 +90,7 @@ type config struct {
 	hasShortTimeouts     bool
 	zones                []string // of the nodes, in turn
 	areTablesIndependent bool
+	hasColdKeys          bool // see withColdKeys
 	// check states what a scenario requires beyond the promises; it may be nil.
 	check func(history.Report) error
 }
