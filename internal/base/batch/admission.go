@@ -7,7 +7,7 @@ import (
 
 const (
 	// MaxWaitTime is how long a mutation waits for admission. It outlasts a failover and the burst after it, and leaves a second
-	// of the 3 s that a mutation may take during a failover. The job then runs regardless, and must refuse itself.
+	// of the 3 s that a mutation may take during a failover. The job then runs without admission, and must refuse itself.
 	MaxWaitTime = 2 * time.Second
 	// maxBurstWaitTime separates a burst from overload. In a burst the functions of mutations take turns, so a rare function does
 	// not wait for the backlog of a frequent one. In overload, turns would admit every call of a rare function, and those calls
@@ -24,19 +24,21 @@ type expiringJob struct {
 	number uint64
 }
 
-// findOverdueLeaf returns the leaf whose first job is a mutation that has waited for MaxWaitTime, or nil.
-func (p *Pool) findOverdueLeaf(now time.Duration) *queue {
+// moveOverdueJobs moves the mutations that have waited for MaxWaitTime to the class overdue. Pool.expiring then starts
+// with the oldest mutation that waits.
+func (p *Pool) moveOverdueJobs(now time.Duration) {
 	for ; p.expiring.GetLength() > 0; p.expiring.Pop() {
 		oldest := p.expiring.GetFirst()
 		if oldest.leaf.jobs.GetLength() == 0 || oldest.leaf.jobs.GetFirst().number != oldest.number {
 			continue
 		}
 		if oldest.leaf.getJobDelay(now) < MaxWaitTime {
-			break
+			return
 		}
-		return oldest.leaf
+		job := oldest.leaf.popJob()
+		p.releaseLeaf(oldest.leaf, now)
+		p.classes[overdue].appendJob(job, now)
 	}
-	return nil
 }
 
 func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
@@ -59,9 +61,7 @@ func (p *Pool) chooseJob(now time.Duration) *queue {
 	if p.isClosed {
 		return nil
 	}
-	if leaf := p.findOverdueLeaf(now); leaf != nil {
-		return leaf
-	}
+	p.moveOverdueJobs(now)
 	for class := Mutation; class.IsNewWork(); class++ {
 		if q := &p.classes[class]; q.current != nil && q.next == nil && p.isAdmitted(class, now) {
 			q.link(now)
@@ -122,13 +122,13 @@ func (p *Pool) GetRouteDelay(route Route) time.Duration {
 type Admission struct {
 	// WindowSize is the number of mutations that may be in progress.
 	WindowSize int
-	// Delay is how long the new work of a caller without a backlog waits.
+	// Delay is how long the new work of a caller without a backlog waits to be read, or to start.
 	Delay time.Duration
 }
 
 // GetAdmission returns the state of new work.
 func (p *Pool) GetAdmission() Admission {
-	delay := p.GetClassDelay(Mutation, FirstRun, Resume)
+	delay := p.GetClassDelay(Input, Mutation, FirstRun, Resume)
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -5,12 +5,18 @@ type Class uint8
 
 // The classes, by falling urgency.
 const (
-	// prompt is the jobs of Pool.Add, such as the reads and writes of sockets.
+	// prompt is the jobs of Pool.Add, such as the writes of replies and pushes.
 	prompt Class = iota
 	// Heartbeat is the writes that keep clients from leaving. One that is late costs a reconnect, so they have the longest turn.
 	Heartbeat
-	// Opening is the reads of a connection up to its first call. When thousands reconnect at once, no push waits behind those.
+	// Input is the reads of sockets and the writes of refusals. That work grows with the offered load and not with the admitted
+	// load, so its delay must not stop admission.
+	Input
+	// Opening is the reads of a connection up to its first call. When thousands reconnect at once, no other call waits behind those.
 	Opening
+	// overdue is the mutations that have waited for MaxWaitTime, and only refuse themselves. After a stall there are thousands, so
+	// they take turns like other work.
+	overdue
 	// Continuation is work that continues admitted work, such as a job that has blocked or the retry of a mutation.
 	Continuation
 	// Update is the re-runs for a commit that changes few results.

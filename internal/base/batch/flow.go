@@ -21,7 +21,8 @@ func (f *Flow) isSlow(now time.Duration) bool {
 	return f != nil && (f.longCount > 0 || now < f.slowUntil)
 }
 
-// Route is the position of a job in the fair queue. The jobs of one route start in order. The zero Route is the route of Pool.Add.
+// Route is the position of a job in the fair queue. The jobs of one route start in order, unless they are overdue. The zero
+// Route is the route of Pool.Add.
 type Route struct {
 	Class Class
 	// Cause takes turns with the other causes of the class. It is usually the function that the job runs, and may be nil.

@@ -36,7 +36,7 @@ type queue struct {
 
 	turnTime  time.Duration
 	credit    time.Duration // what is left of the turn
-	readyTime time.Duration // when the node last entered the ring or ended a turn
+	readyTime time.Duration // when the node began to wait for its current or next turn
 	// lastJobNumber, unless 0, is the last job of a caller's turn: the newest when the turn began. Under repeated writes, the
 	// caller's queries would otherwise run twice in one turn.
 	lastJobNumber uint64
@@ -59,7 +59,8 @@ func (q *queue) endTurn(now time.Duration) {
 	q.credit, q.readyTime, q.isInTurn, q.lastJobNumber = min(q.credit, 0)+q.turnTime, now, false, 0
 }
 
-// link enters q and its ancestors in their rings. A node that was interrupted in its turn continues that turn.
+// link enters q and its ancestors in their rings. A node that was interrupted in its turn continues that turn. It
+// also keeps its readyTime, which findOldestCause takes for the age of all the callers behind it.
 func (q *queue) link(now time.Duration) {
 	for ; q.parent != nil && q.next == nil; q = q.parent {
 		current := q.parent.current
@@ -72,7 +73,9 @@ func (q *queue) link(now time.Duration) {
 		if current == nil || q.isInTurn {
 			q.parent.current = q
 		}
-		q.readyTime = now
+		if !q.isInTurn {
+			q.readyTime = now
+		}
 	}
 }
 
@@ -134,14 +137,19 @@ func (p *Pool) pushJob(leaf *queue, job Job, now time.Duration) {
 		leaf.endTurn(now)
 	}
 	p.jobCount++
-	leaf.jobs.Push(queuedJob{job, now, p.jobCount})
 	if leaf.class == Mutation {
 		p.expiring.Push(expiringJob{leaf, p.jobCount})
 	}
-	for q := leaf; q != nil; q = q.parent {
-		q.queuedCount++
+	leaf.appendJob(queuedJob{job, now, p.jobCount}, now)
+}
+
+// appendJob requires that q is a leaf.
+func (q *queue) appendJob(job queuedJob, now time.Duration) {
+	q.jobs.Push(job)
+	for node := q; node != nil; node = node.parent {
+		node.queuedCount++
 	}
-	leaf.link(now)
+	q.link(now)
 }
 
 // popJob starts the first job of a leaf, until Pool.releaseLeaf.
@@ -193,7 +201,7 @@ func (p *Pool) chooseLeaf(parent *queue, now time.Duration) *queue {
 	}
 	for parent.current != nil {
 		if parent == &p.classes[Mutation] {
-			if oldest := parent.findOldestCause(); oldest.current == nil || now-oldest.current.readyTime >= maxBurstWaitTime {
+			if oldest := p.findOldestCause(); oldest.current == nil || now-oldest.current.readyTime >= maxBurstWaitTime {
 				parent.current = oldest
 			}
 		}
@@ -214,8 +222,14 @@ func (p *Pool) chooseLeaf(parent *queue, now time.Duration) *queue {
 	return nil
 }
 
-// findOldestCause returns the child of a class whose next caller has waited longest.
-func (q *queue) findOldestCause() *queue {
+// findOldestCause returns the cause of mutations whose next caller has waited longest. No wait counts for more than that of the
+// oldest job: callers with several jobs stay in the ring while their jobs expire, and would keep out the callers with one.
+func (p *Pool) findOldestCause() *queue {
+	q, leaf := &p.classes[Mutation], p.expiring.GetFirst().leaf
+	owner := q.findChild(leaf.cause)
+	if owner.next != nil && owner.current != nil && owner.current.readyTime <= leaf.jobs.GetFirst().time {
+		return owner
+	}
 	oldest := q.current
 	for cause := oldest.next; cause != q.current && oldest.current != nil; cause = cause.next {
 		if cause.current == nil || cause.current.readyTime < oldest.current.readyTime {
@@ -228,6 +242,9 @@ func (q *queue) findOldestCause() *queue {
 func (p *Pool) canStart(q *queue, now time.Duration) bool {
 	if q.cause == nil {
 		return p.isAdmitted(q.class, now)
+	}
+	if q.class == Input { // the sockets of a caller are served while its slow functions are capped
+		return true
 	}
 	// Started work holds a permit, so the work of a slow cause ends before more starts.
 	if q.class.IsNewWork() && q.flow != nil && q.cause.isSlow(now) && q.hasContinuation() {

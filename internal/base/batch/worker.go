@@ -125,7 +125,7 @@ func (p *Pool) needsYield(now time.Duration) bool {
 }
 
 func (w *Worker) beginJob(leaf *queue, job queuedJob, now time.Duration) {
-	w.leaf, w.job, w.isOverdue = leaf, job, leaf.class == Mutation && now-job.time >= MaxWaitTime
+	w.leaf, w.job, w.isOverdue = leaf, job, leaf.class == overdue
 	w.startRunning(now)
 	w.pool.startWorkerIfLate(now)
 	if w.hasOutput {

@@ -241,7 +241,8 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 	if failure != nil {
 		c.mutex.Lock()
 		c.queueRefusal(request.Type, request.ID, failure)
-		c.queueFlushAndUnlock(promptly)
+		c.hasRemainder = true // one write at the end of the job has all its refusals
+		c.mutex.Unlock()
 	}
 	return nil
 }
@@ -301,13 +302,14 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHomes, Homes: rules})
 	}
 	c.queueResponse(&response)
+	isRefusal := response.Error != nil && response.Timestamp == 0
 	if request.Sequence == nil {
-		c.queueFlushAndUnlock(promptly)
+		c.queueAnswersAndUnlock(isRefusal)
 		return
 	}
 	c.hasLargeOrderedReply = c.hasLargeOrderedReply || getPayloadBytes(&response) > maxPartBytes
-	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Timestamp == 0)
-	c.advanceSequenceAndUnlock(*request.Sequence)
+	c.sequences.removeFirst(*request.Sequence, isRefusal)
+	c.advanceSequenceAndUnlock(*request.Sequence, !isRefusal)
 }
 
 func (c *connection) subscribe(request *protocol.Request) *function.Error {

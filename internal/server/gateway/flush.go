@@ -143,6 +143,6 @@ func flushFirst(connections []*connection) {
 	}
 	c := connections[0]
 	c.mutex.Lock()
-	c.queuedUrgency = 0
+	c.queuedUrgency, c.isHeartbeatQueued = 0, false
 	c.flushAndUnlock()
 }

@@ -183,7 +183,7 @@ func TestWritesOfAHerdTakeProcessorsOneByOne(t *testing.T) {
 	}
 }
 
-func TestConnectionsBeforeTheirFirstCallDelayNoPush(t *testing.T) {
+func TestReadsOfSocketsDelayNoPush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := batch.NewPool(host.NewSystem(), 0, func() {}) // which starts no job
 		defer pool.Close()
@@ -195,6 +195,7 @@ func TestConnectionsBeforeTheirFirstCallDelayNoPush(t *testing.T) {
 
 		(&connection{gateway: g, input: input{hasCalled: true}}).requestJob()
 		time.Sleep(time.Second)
-		require.Equal(t, time.Second, pool.GetDelay())
+		require.Equal(t, time.Second, pool.GetAdmission().Delay)
+		require.Zero(t, pool.GetDelay())
 	})
 }

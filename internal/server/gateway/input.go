@@ -48,7 +48,7 @@ func (c *connection) requestJob() {
 // queueJob requires that the job is neither queued nor running elsewhere.
 func (c *connection) queueJob() {
 	if c.hasCalled {
-		c.gateway.config.Pool.Add(c)
+		c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Input, Caller: c.memory.GetFlow()}, c)
 	} else {
 		c.gateway.config.Pool.AddTo(batch.Route{Class: batch.Opening}, c)
 	}

@@ -211,7 +211,7 @@ func (c *connection) checkLiveness(now, period time.Duration, wallClock time.Tim
 	case isRefusing || !isOpen || hasExpiredAt(c.principal, wallClock):
 		c.flushAndUnlock()
 	case isHeartbeatDue || isPingDue || urls != nil:
-		c.queueFlushAndUnlock(asHeartbeat)
+		c.queueHeartbeatAndUnlock()
 	default:
 		c.mutex.Unlock()
 	}

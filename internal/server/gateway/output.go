@@ -51,6 +51,8 @@ type output struct {
 	// lastAcceptTime is when the client last accepted such bytes.
 	lastAcceptTime time.Duration
 
+	isHeartbeatQueued bool // see queueHeartbeatAndUnlock
+
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
 	isBehind      bool    // the last write left a backlog or dirty subscriptions
@@ -169,12 +171,33 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	case isQueued:
 	case when == promptly:
 		c.gateway.promptFlushes.addConnection(c)
-	case when == asHeartbeat:
-		c.gateway.heartbeatFlushes.addConnection(c)
 	case when == atLowPriority:
 		c.gateway.lowPriorityFlushes.addConnection(c)
 	default:
 		c.gateway.labelFlushes.addConnection(c, c.gateway.timeouts.Tick)
+	}
+}
+
+// queueAnswersAndUnlock has the queued answers written. If all are refusals, the connection's job writes them, so that the
+// refused caller pays for the write, and no push waits behind it.
+func (c *connection) queueAnswersAndUnlock(areRefusals bool) {
+	if !areRefusals {
+		c.queueFlushAndUnlock(promptly)
+		return
+	}
+	c.hasRemainder = true
+	c.mutex.Unlock()
+	c.requestJob()
+}
+
+// queueHeartbeatAndUnlock queues a flush in the class of heartbeats, even if another flush is queued. That flush may wait for
+// seconds on a busy server, and the client would leave for the silence.
+func (c *connection) queueHeartbeatAndUnlock() {
+	wasQueued := c.isHeartbeatQueued
+	c.isHeartbeatQueued = true
+	c.mutex.Unlock()
+	if !wasQueued {
+		c.gateway.heartbeatFlushes.addConnection(c)
 	}
 }
 

@@ -89,7 +89,7 @@ func (c *connection) enqueueMutation(request *protocol.Request, refusal *functio
 	}
 	s.queuedCount++
 	if s.queues[number] = append(s.queues[number], queued); len(s.queues[number]) == 1 {
-		c.advanceSequenceAndUnlock(number)
+		c.advanceSequenceAndUnlock(number, false)
 	} else {
 		c.mutex.Unlock()
 	}
@@ -103,8 +103,8 @@ func (c *connection) releaseQueued(queued sequencedMutation) {
 }
 
 // advanceSequenceAndUnlock answers the mutations at the front of a sequence that cannot run, and starts
-// the next. None of the sequence may be running.
-func (c *connection) advanceSequenceAndUnlock(number uint64) {
+// the next. None of the sequence may be running. hasReply means that the caller has queued an answer that is no refusal.
+func (c *connection) advanceSequenceAndUnlock(number uint64, hasReply bool) {
 	s := c.sequences
 	var next sequencedMutation
 	for next.request == nil && len(s.queues[number]) > 0 {
@@ -124,7 +124,7 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 		s.removeFirst(number, true)
 	}
 	if c.lines != nil {
-		c.queueFlushAndUnlock(promptly)
+		c.queueAnswersAndUnlock(!hasReply)
 	} else {
 		c.mutex.Unlock()
 	}

@@ -18,8 +18,6 @@ const (
 	atNextTick urgency = iota + 1
 	// atLowPriority is for the results of a herd, and for a changed value but for its first subscribers.
 	atLowPriority
-	// asHeartbeat has a share of its own. Behind a herd, heartbeats would make clients ping, probe and leave a busy server.
-	asHeartbeat
 	// promptly is for what a client waits for.
 	promptly
 )

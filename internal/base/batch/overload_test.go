@@ -1,0 +1,65 @@
+package batch
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// On two processors, one running job caps its caller, who then leaves the ring in the middle of each turn.
+func TestOverloadKeepsTheMixOfCallersWithSeveralMutations(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		var commonCause, rareCause Flow
+		common := &workload{pool: pool, computeTime: time.Millisecond}
+		rare := &workload{pool: pool, computeTime: time.Millisecond}
+		callers, random := make([]Flow, 2000), rand.New(rand.NewPCG(1, 1))
+		for index := range 40_000 {
+			if index%11 == 0 {
+				pool.AddTo(Route{Mutation, &rareCause, &Flow{}}, rare)
+			} else {
+				pool.AddTo(Route{Mutation, &commonCause, &callers[random.IntN(len(callers))]}, common)
+			}
+			time.Sleep(201 * time.Microsecond)
+		}
+		require.InEpsilon(t, common.getStatistics().endedCount, 10*rare.getStatistics().endedCount, 0.35)
+	})
+}
+
+func TestRefusalsAfterAStallDelayNoOtherClass(t *testing.T) {
+	for _, class := range []Class{Heartbeat, Input, Update} {
+		runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+			(&workload{pool: pool, route: Route{Class: Update}, computeTime: time.Millisecond}).addJobs(int(MaxWaitTime / time.Millisecond))
+			sleepFor(2 * maxUpdateDelay) // which stops admission
+			(&workload{pool: pool, route: Route{Class: Update}, computeTime: time.Millisecond}).addJobs(int(3 * maxUpdateDelay / time.Millisecond))
+			for range 5000 {
+				pool.AddTo(Route{Class: Mutation}, JobFunc(func(*Worker) { time.Sleep(100 * time.Microsecond) }))
+			}
+			sleepFor(MaxWaitTime + maxUpdateDelay)
+			require.LessOrEqual(t, measureBystander(t, pool, class, time.Second), 4*maxUpdateDelay, "class %d", class)
+		})
+	}
+}
+
+func TestReadsOfOneCallerDelayNoMutationOrReadOfAnother(t *testing.T) {
+	for _, class := range []Class{Input, Mutation} {
+		runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+			(&workload{pool: pool, route: Route{Class: Input, Caller: &Flow{}}, computeTime: time.Millisecond}).addJobs(5000)
+			require.LessOrEqual(t, measureBystander(t, pool, class, 2*time.Second), callerTurnTime, "class %d", class)
+		})
+	}
+}
+
+func TestSlowFunctionsOfACallerDelayNoneOfItsReads(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		caller := &Flow{}
+		for range 2 {
+			(&workload{pool: pool, route: Route{Update, &Flow{}, caller}, computeTime: time.Second}).addJobs(1)
+		}
+		sleepFor(100 * time.Millisecond)
+		reads := (&workload{pool: pool, route: Route{Class: Input, Caller: caller}}).addJobs(1)
+		sleepFor(LongJobTime)
+		require.Equal(t, 1, reads.getStatistics().endedCount)
+	})
+}
