@@ -62,7 +62,8 @@ type Options struct {
 	// OnRetry reports each attempt of a query or mutation that is retried after an error.
 	OnRetry func(functionName string, cause *Error)
 	// ShouldRetry decides whether a refused query or mutation is retried, so that an application can
-	// shed load. Nil means always. A mutation that may have committed is retried without asking.
+	// shed load. It also gets each new call that would wait behind refused ones, with their error. Nil
+	// means always. A mutation that may have committed is retried without asking.
 	ShouldRetry func(functionName string, cause *Error) bool
 	// TLSConfig configures https URLs. Nil means the system's roots.
 	TLSConfig *tls.Config
@@ -91,6 +92,8 @@ type Client struct {
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request
 	homeRules       protocol.HomeRules // as the current server has published them
+
+	queryWindow, mutationWindow requestWindow
 }
 
 // New returns a Client that connects in the background. Its methods work at once: requests wait

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,6 +30,7 @@ type Result struct {
 type request struct {
 	line         protocol.Request // every attempt repeats its RequestID
 	onDone       func(Result, error)
+	ctx          context.Context // of the call
 	stopWatching func() bool
 	isInFlight   bool
 	needsHome    bool      // its id is generated, and has not been sent
@@ -38,6 +40,9 @@ type request struct {
 	identity     *identity // of the caller, or nil until GetToken has first returned
 	lastError    *Error
 	failureCount int
+
+	hasSlot        bool          // of its requestWindow
+	waitingElement *list.Element // in requestWindow.waiting, or nil
 }
 
 // Query runs a query once, at a timestamp that includes every acknowledged commit.
@@ -84,7 +89,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	if line.Call, err = encodeCall(functionName, arguments); err != nil {
 		return err
 	}
-	pending := &request{line: line, onDone: onDone, hasCallerID: line.RequestID != ""}
+	pending := &request{line: line, onDone: onDone, ctx: ctx, hasCallerID: line.RequestID != ""}
 	if err = ctx.Err(); err != nil {
 		return pending.describeAbort(err)
 	}
@@ -108,14 +113,15 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	return nil
 }
 
-// sendRequest starts an attempt unless one is in flight, or it must wait for the next connection.
+// sendRequest starts an attempt unless one is in flight, or it must wait for the next connection or for a slot.
 // The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
 	switch current := c.connection; {
 	case current == nil || current.drainCause != nil || pending.isInFlight || pending.isRefused || c.requests[pending.line.ID] != pending:
+	case pending.ctx.Err() != nil: // abandonRequest is about to run, and an attempt would put the outcome in doubt
 	case *pending.identity != *c.identity:
 		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
-	default:
+	case c.acquireSlot(pending):
 		if pending.needsHome {
 			pending.line.RequestID, pending.needsHome = c.homeRules.AddHome(pending.line.RequestID, pending.line.Call), false
 		}
@@ -136,6 +142,7 @@ func (c *Client) removeRequest(pending *request) bool {
 		return false
 	}
 	delete(c.requests, pending.line.ID)
+	c.releaseSlot(pending)
 	pending.stopWatching()
 	return true
 }
@@ -144,6 +151,9 @@ func (c *Client) removeRequest(pending *request) bool {
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	pending.isInFlight = false
 	result, failure := Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, response.Error
+	if failure == nil || failure.Code != errorcode.Overloaded {
+		c.growWindow(pending)
+	}
 	if failure != nil && failure.IsRetryable && result.Timestamp == 0 {
 		pending.isInDoubt = pending.isInDoubt || failure.Code == errorcode.OutcomeUnknown
 		pending.isRefused, pending.lastError = true, failure
@@ -182,11 +192,21 @@ func (c *Client) retryRequest(pending *request, cause *Error, isInDoubt bool) {
 	defer c.mutex.Unlock()
 	pending.isRefused = false
 	pending.failureCount++
-	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+	if cause.Code == errorcode.Overloaded && pending.hasSlot {
+		c.shrinkWindow(pending, cause)
+	}
+	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() { c.endRetryDelay(pending) })
+}
+
+// endRetryDelay does nothing if a new connection has started the next attempt. The request goes behind those that wait for a
+// slot, since it may be refused for ever.
+func (c *Client) endRetryDelay(pending *request) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !pending.isInFlight && !pending.isRefused && pending.waitingElement == nil {
+		c.releaseSlot(pending)
 		c.sendRequest(pending)
-	})
+	}
 }
 
 // getRetryDelay adds no jitter to a delay from the server, which has spread its clients already.
