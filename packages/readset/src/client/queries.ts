@@ -4,6 +4,7 @@ import { toError } from "./errors.js";
 import { isSameUser, type Identity } from "./identity.js";
 import { getAbortReason } from "./platform.js";
 import { decodeError, type AddressedLine, type Call } from "./protocol.js";
+import { RequestWindow } from "./request-window.js";
 import type { Reply } from "./types.js";
 
 /**
@@ -36,6 +37,7 @@ export class QueryRunner {
   readonly #waiting = new Set<PendingQuery>();
   /** The lengths of the large queries in flight, by id. An aborted one counts until its answer. */
   readonly #window = new Map<number, number>();
+  readonly #slots = new RequestWindow<PendingQuery>((query) => this.#send(query));
 
   constructor(private readonly connection: Connection) {}
 
@@ -49,24 +51,26 @@ export class QueryRunner {
     const query: PendingQuery = { ...request, length, failureCount: 0, handleAbort };
     this.#queries.set(query.id, query);
     query.signal?.addEventListener("abort", handleAbort);
-    this.#send(query);
+    this.#slots.add(query);
   }
 
   handleConnect(): void {
     this.#waiting.clear();
     this.#window.clear();
-    for (const query of this.#queries.values()) this.#send(query);
+    for (const query of this.#queries.values()) this.#slots.add(query);
   }
 
   handleLine(line: AddressedLine): void {
     if (this.#window.delete(line.id)) this.#sendWindow();
     const query = this.#queries.get(line.id);
     if (!query) return;
+    if (line.type === "error" && line.error.code === "overloaded") this.#slots.shrink(query);
+    else this.#slots.grow(query);
     if (line.type === "reply") {
       this.#settle(query, { value: line.value, timestamp: line.timestamp });
     } else if (line.type === "error" && line.error.retryable && line.timestamp === undefined) {
       const delayMs = getBackoffMs(query.failureCount++, line.error.retryAfterMs);
-      query.retryTimer = setTimeout(() => this.#send(query), delayMs);
+      query.retryTimer = setTimeout(() => this.#retry(query), delayMs);
     } else if (line.type === "error") {
       this.#settle(query, decodeError(line.error));
     }
@@ -74,9 +78,16 @@ export class QueryRunner {
 
   /** Rejects every query, except those of `keptIdentity`. */
   rejectAll(cause: Error, keptIdentity?: Identity): void {
-    for (const query of [...this.#queries.values()]) {
-      if (!keptIdentity || !isSameUser(query.identity, keptIdentity)) this.#settle(query, cause);
-    }
+    const isRejected = ({ identity }: PendingQuery) => !keptIdentity || !isSameUser(identity, keptIdentity);
+    const rejected = [...this.#queries.values()].filter(isRejected);
+    this.#slots.release(...rejected); // all at once, so that none is sent in the slot of another
+    for (const query of rejected) this.#settle(query, cause);
+  }
+
+  /** The query goes behind those that wait for a slot, since it may be refused for ever. */
+  #retry(query: PendingQuery): void {
+    this.#slots.release(query);
+    this.#slots.add(query);
   }
 
   #send(query: PendingQuery): void {
@@ -102,6 +113,7 @@ export class QueryRunner {
   #settle(query: PendingQuery, outcome: Reply<unknown> | Error): void {
     this.#queries.delete(query.id);
     this.#waiting.delete(query);
+    this.#slots.release(query);
     clearTimeout(query.retryTimer);
     query.signal?.removeEventListener("abort", query.handleAbort);
     query.onSettled(outcome);
