@@ -19,7 +19,7 @@ A run has a clock, which records the first timestamp at which the outcome may di
 | When is a bucket swept? | Each bucket keeps the range of its expiries, and is swept when an eighth of that has passed | By writes only. A bucket of old times gets none |
 | Pause after a restore | An ordinary snapshot protection | A second floor for expiry. It was built and deleted: a later overwrite would have hidden the restored row anyway |
 
-A longer lifetime is backfilled before its activation, and a shorter lifetime after it. One pass before the activation would do for both, but a deploy that is then refused would have removed rows.
+A longer lifetime was at first backfilled before its activation, and a shorter lifetime after it. [Both now follow it](bugs/longer-lifetime-precedes-its-deploy.md).
 
 ## What failed
 

@@ -122,6 +122,8 @@ func reportDeploy(options catalog.DeployOptions, report func(message string), de
 		phase := "Checking and indexing table " + done.Table
 		if done.IsRewrite {
 			phase = "The deploy is live. Applying the lifetime of table " + done.Table
+		} else if done.IsEarlierRewrite {
+			phase = "Finishing an earlier pass over table " + done.Table
 		}
 		if estimate := estimator.DescribeTimeLeft(phase, done.DoneFraction); time.Since(lastReportTime) >= time.Second {
 			lastReportTime = time.Now()
@@ -146,6 +148,9 @@ func reportDeploy(options catalog.DeployOptions, report func(message string), de
 	}
 	for _, name := range deployment.PendingIndexes {
 		report("The index " + name + " is still being built.")
+	}
+	for _, warning := range deployment.Warnings {
+		report("Warning: " + warning + ".")
 	}
 	return nil
 }

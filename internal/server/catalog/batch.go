@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -13,6 +14,9 @@ import (
 const (
 	backfillRowCount = 2000
 	backfillBytes    = 4 << 20
+	// A batch must commit before the expiry of each row that it reads, which would never happen at the old end of a busy table. It
+	// skips the rows that expire within expiryMargin instead, and the backfill ends after they have expired.
+	expiryMargin = 2 * time.Second
 )
 
 // rowBatch checks and indexes the first rows of a span. Repeating it changes nothing.
@@ -27,6 +31,7 @@ type rowBatch struct {
 	resumeKey         []byte // nil at the end of span
 	rowCount          int64
 	lastSkippedExpiry kv.Timestamp
+	duplicates        []table.Duplicate // of a rewrite
 }
 
 func (b *rowBatch) run() error {
@@ -38,7 +43,7 @@ func (b *rowBatch) run() error {
 		b.resumeKey, b.rowCount = listed.ResumeKey, int64(len(listed.Pairs))
 		return nil
 	}
-	err = attemptPastCache(b.Store, b.current.version, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+	err = attemptPastCache(b.Store, b.current.version, func(snapshot *directSnapshot) ([]kv.Pair, error) {
 		return b.processRows(snapshot, listed, scanRows)
 	})
 	if err == nil || errors.As(err, new(*table.RowViolation)) || errors.Is(err, kv.ErrCatalogChanged) || IsOutage(err) {
@@ -55,7 +60,7 @@ func (b *rowBatch) run() error {
 
 // isValidAsListed reports whether rows need no write, and none violates the target. Mutations check their later versions.
 func (b *rowBatch) isValidAsListed(rows []kv.Pair) bool {
-	if b.table.HasStaleExpiries || len(b.table.Change.NewIndexes) > 0 {
+	if len(b.table.Change.NewIndexes) > 0 {
 		return false
 	}
 	checked := table.Backfill{Table: b.table}
@@ -68,13 +73,14 @@ func (b *rowBatch) isValidAsListed(rows []kv.Pair) bool {
 }
 
 func (b *rowBatch) processRows(snapshot function.Snapshot, listed kv.ReadResult, visitRows rowVisitor) ([]kv.Pair, error) {
-	keys := make([][]byte, len(listed.Pairs))
-	clock := snapshot.GetClock()
-	clock.Timestamp += kv.Timestamp(expiryMargin.Microseconds())
-	for position, row := range listed.Pairs {
-		keys[position] = row.Key
-		if _, expiry := kv.SplitExpiry(row.Key, row.Value); expiry <= clock.Timestamp {
-			b.lastSkippedExpiry = max(b.lastSkippedExpiry, expiry)
+	keys := make([][]byte, 0, len(listed.Pairs))
+	marginEnd := snapshot.GetClock().Timestamp + kv.Timestamp(expiryMargin.Microseconds())
+	for _, row := range listed.Pairs {
+		if _, expiry := kv.SplitExpiry(row.Key, row.Value); expiry != 0 && expiry <= marginEnd {
+			// A mutation that postpones the expiry also checks and indexes the row. A scan would read it.
+			b.lastSkippedExpiry, visitRows = max(b.lastSkippedExpiry, expiry), getRows
+		} else {
+			keys = append(keys, row.Key)
 		}
 	}
 	b.resumeKey, b.rowCount = listed.ResumeKey, 0

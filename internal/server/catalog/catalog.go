@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -66,8 +67,12 @@ type Catalog struct {
 
 	changeMutex sync.Mutex // lets one task at a time advance a schema change
 	stall       stallTimer // guarded by changeMutex
-	stop        context.CancelFunc
-	maintainer  sync.WaitGroup
+	// protectionTime is when this server last protected the rows of the rewrite from protectedVersion. changeMutex guards both.
+	protectionTime   time.Time
+	protectedVersion uint64
+
+	stop       context.CancelFunc
+	maintainer sync.WaitGroup
 }
 
 // New returns a Catalog, and starts the tasks that finish schema changes and announce a waiting Go version. It does not block.
@@ -297,6 +302,7 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 		return 0, err
 	}
 	version = at.Timestamp
+	next.indexVerification = c.advanceVerification(base.record, &next)
 	next.PreviousVersion, next.StaleExpiries = &base.version, findStaleExpiries(base.record, &next, version)
 	next.exactHistory = c.advanceHistory(base, version)
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)

@@ -102,7 +102,20 @@ type cluster struct {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
+	return &cluster{T: t, store: newAuditedStore(t, host.NewSystem())}
+}
+
+// newUnauditedCluster is newCluster for a test that writes keys which no server would.
+func newUnauditedCluster(t *testing.T) *cluster {
+	t.Parallel()
 	return &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
+}
+
+// newAuditedStore returns a store whose indexes are compared with its rows when the test ends.
+func newAuditedStore(t *testing.T, h host.Host) *kvtest.Store {
+	store := kvtest.NewStore(h)
+	t.Cleanup(func() { catalogtest.AuditIndexes(t, store) })
+	return store
 }
 
 func (c *cluster) startNode() *catalogtest.Node {
@@ -310,7 +323,7 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 }
 
 func TestNewerRecordFormatIsRefused(t *testing.T) {
-	c := newCluster(t)
+	c := newUnauditedCluster(t)
 	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":99,"active":[]}`)})
 	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
 	_, err := c.startNode().Call("items:version", "")

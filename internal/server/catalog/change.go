@@ -42,8 +42,10 @@ type Progress struct {
 	RowCount    int64  `json:"rowCount"` // in all tables
 	// DoneFraction is an estimate for Table, or 0 if there is none.
 	DoneFraction float64 `json:"doneFraction,omitzero"`
-	// IsRewrite means that the schema is active, and that the rows are getting its shorter lifetime.
+	// IsRewrite means that the schema is active, and that the rows are getting its lifetime.
 	IsRewrite bool `json:"isRewrite,omitzero"`
+	// IsEarlierRewrite means that the deploy waits for a rewrite that began before it.
+	IsEarlierRewrite bool `json:"isEarlierRewrite,omitzero"`
 }
 
 // storedProgress is committed after each step, so the work survives the server that does it.
@@ -61,6 +63,8 @@ type storedProgress struct {
 	TableBytes int64        `json:"tableBytes,omitzero"` // of Parts, and of the parts that are done
 	// LastSkippedExpiry is the latest expiry among the rows that were skipped; see expiryMargin.
 	LastSkippedExpiry kv.Timestamp `json:"lastSkippedExpiry,omitzero"`
+	// Duplicates are those that a rewrite has found.
+	Duplicates []table.Duplicate `json:"duplicates,omitempty"`
 	// Queue is valid only for one catalog version, during which no value is added.
 	Queue queueProgress `json:"queue,omitzero"`
 }
@@ -86,10 +90,17 @@ var (
 	errBackfillEnded = errors.New("all rows are checked")
 )
 
-// advanceChange takes one step toward the target of current, unless another server is doing so.
+// advanceChange takes one step toward the target of current, or of the rewrite that precedes it, unless another server is doing so.
 func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Stamp) (_ Progress, isOwner bool, err error) {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
+	if current.record.listEarlyExtensions() != nil {
+		return Progress{}, true, c.abandonEarlyExtension(ctx, current)
+	}
+	needsRows := current.record.Target == nil || !current.record.IsHotfix && len(listChangedTables(current.schema)) > 0
+	if needsRows && current.record.StaleExpiries.PrimaryIDs != nil {
+		return c.advanceRewrite(ctx, current)
+	}
 	step := backfillStep{
 		Catalog: c, current: current, release: current.record.Target, progressKey: getProgressKey(current.record.Target.ID), tables: listChangedTables(current.schema),
 	}

@@ -29,6 +29,8 @@ type Deployment struct {
 	Changes []Change `json:"changes"`
 	// PendingIndexes are still being built, because the deploy was a hotfix.
 	PendingIndexes []string `json:"pendingIndexes,omitempty"`
+	// Warnings describe the unique indexes that have duplicates.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // DeployOptions are the choices of the admin who deploys.

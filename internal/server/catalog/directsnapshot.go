@@ -7,12 +7,11 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/mutation"
 )
 
 // attemptPastCache makes one attempt to commit the writes of body, which must be idempotent and write each key once. Its reads
 // bypass the cache, in which a scan of a table would displace the rows of clients.
-func attemptPastCache(store kv.Store, catalogVersion uint64, body mutation.Body) error {
+func attemptPastCache(store kv.Store, catalogVersion uint64, body func(*directSnapshot) ([]kv.Pair, error)) error {
 	at, err := store.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return err
@@ -21,7 +20,7 @@ func attemptPastCache(store kv.Store, catalogVersion uint64, body mutation.Body)
 		return kv.ErrCatalogChanged
 	}
 	snapshot := &directSnapshot{store: store, at: at, clock: function.Clock{Timestamp: at.Timestamp}, values: map[string][]byte{}}
-	writes, err := body(snapshot, at)
+	writes, err := body(snapshot)
 	if err != nil || len(writes) == 0 {
 		return err
 	}

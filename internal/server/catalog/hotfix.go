@@ -19,7 +19,8 @@ import (
 // continueBackfill gives next the id and the layout of the target of stored, if next changes only code.
 func (r *rollout) continueBackfill(stored *record, next *release) (isHotfix bool) {
 	active, target := &stored.Active, stored.Target
-	if target == nil || target.hasGoChecks() || next.hasGoChecks() || active.Go.isLegacy() || active.Go.lacksGoConstraints() {
+	if target == nil || target.hasGoChecks() || next.hasGoChecks() || active.Go.isLegacy() || active.Go.lacksGoConstraints() ||
+		stored.listEarlyExtensions() != nil {
 		return false
 	}
 	added, addsOnlyIndexes := listAddedIndexes(active.Layout, target.Layout)

@@ -52,6 +52,7 @@ func (c *cluster) finishBackfill(node *catalogtest.Node) {
 	require.Empty(c, deployment.PendingIndexes)
 	require.EqualValues(c, hotfixRowCount, rowCounts[len(rowCounts)-1])
 	require.Equal(c, `"-1"`, node.MustCall(c, "items:compare", ""))
+	c.store.Write(entries[0].Pairs[0]) // for the audit
 }
 
 func TestHotfixGoesLiveDuringABackfillAndKeepsItsProgress(t *testing.T) {

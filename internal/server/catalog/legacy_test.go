@@ -66,7 +66,7 @@ func TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges(t *testing.T) {
 	for _, fields := range [][]string{{"value"}, {"id", "value"}} {
 		for _, version := range []string{"1", "2"} {
 			t.Run(fmt.Sprint(fields, version), func(t *testing.T) {
-				c := newCluster(t)
+				c := newUnauditedCluster(t)
 				c.deployLegacyEmailApp(fields[0], fields[1:]...)
 				for id := range rowCount {
 					c.writeEmailRow(id, fmt.Sprint(id, "@example.com"))

@@ -2,45 +2,22 @@ package catalog
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
-// Each row is stored with its expiry, so a change of a lifetime writes every row again. No row may expire before the active schema
-// says so, not even if the deploy is refused. A longer lifetime is therefore backfilled before its activation, like an index. A
-// shorter lifetime is activated first, and a rewrite of the rows follows.
-
-const (
-	// expiryMargin is how far the clock of a backfill is ahead. A batch would never commit if it had to precede the expiry of the oldest
-	// row. It skips the rows that expire within the margin instead, and the backfill ends after they have expired.
-	expiryMargin = 2 * time.Second
-	// maxCountTime bounds the scan for the number of rows that a deploy would remove from one table.
-	maxCountTime = 10 * time.Second
-)
-
-// staleExpiries lists the tables in which some rows are stored with a later expiry than the active schema gives.
-type staleExpiries struct {
-	PrimaryIDs []uint64 `json:"primaryIds"`
-	// StartVersion is the catalog version from which the rewrite of these tables counts. Deploys that leave the list alone keep it.
-	StartVersion uint64 `json:"startVersion"`
-}
-
-// getProgressKey returns a key above the records of all versions, which deleteOldVersions keeps.
-func (s *staleExpiries) getProgressKey() []byte {
-	return binary.BigEndian.AppendUint64(getProgressKey(math.MaxUint64), s.StartVersion)
-}
+// maxCountTime bounds the scan for the number of rows that a deploy would remove from one table.
+const maxCountTime = 10 * time.Second
 
 // mapLifetimes returns the lifetime of each table, which may be nil, by its primary id. r may be nil.
 func (r *release) mapLifetimes() map[uint64]*schema.Lifetime {
@@ -68,75 +45,52 @@ func (c *Catalog) guardClock(previous, next *record) error {
 	return nil
 }
 
-// findStaleExpiries returns the StaleExpiries of next, which is the catalog version that succeeds previous.
-func findStaleExpiries(previous, next *record, version uint64) staleExpiries {
-	written := []map[uint64]*schema.Lifetime{previous.Active.mapLifetimes(), previous.Target.mapLifetimes()}
-	stale, hasNewWork := staleExpiries{StartVersion: version}, false
-	for _, table := range next.Active.Layout.Tables {
-		id, lifetime := table.PrimaryID, table.Definition.Lifetime
-		_, existed := written[0][id]
-		isNew := existed && slices.ContainsFunc(written, func(lifetimes map[uint64]*schema.Lifetime) bool {
-			other, hasTable := lifetimes[id]
-			return hasTable && other.MayOutlast(lifetime)
-		})
-		if isNew || lifetime != nil && !next.endsRewrite && slices.Contains(previous.StaleExpiries.PrimaryIDs, id) {
-			stale.PrimaryIDs, hasNewWork = append(stale.PrimaryIDs, id), hasNewWork || isNew
+// listExtendedTables returns the tables of next in which some rows may expire later than in active.
+func listExtendedTables(active, next *release) (extended []schema.TableLayout) {
+	lifetimes := active.mapLifetimes()
+	for _, layout := range next.Layout.Tables {
+		if layout.Definition.Lifetime.MayOutlast(lifetimes[layout.PrimaryID]) {
+			extended = append(extended, layout)
 		}
 	}
-	switch {
-	case stale.PrimaryIDs == nil:
-		return staleExpiries{}
-	case !hasNewWork && slices.Equal(stale.PrimaryIDs, previous.StaleExpiries.PrimaryIDs):
-		return previous.StaleExpiries
-	}
-	return stale
+	return extended
 }
 
-// markStaleTables applies r.StaleExpiries to the schema of r.
-func (r *record) markStaleTables(compiled *schema.Schema) *schema.Schema {
-	for index, table := range compiled.Tables {
-		table.HasStaleExpiries = table.HasStaleExpiries || slices.Contains(r.StaleExpiries.PrimaryIDs, r.Active.Layout.Tables[index].PrimaryID)
+// planExtensions sets next.DefersExtensions if next has a longer lifetime than active, or refuses next.
+func (c *Catalog) planExtensions(active, next *release) error {
+	for _, layout := range listExtendedTables(active, next) {
+		name := layout.Definition.Name
+		if slices.ContainsFunc(layout.Definition.Indexes, func(added schema.IndexDefinition) bool { return added.Type == index.Aggregate }) {
+			return newRefusal("nothing was deployed: the rows of table %q expire until the deploy is live, so its aggregate index cannot "+
+				"count them; remove the lifetime in one deploy, and add the index in the next", name)
+		}
+		if err := c.checkClusterVersion(clusterversion.LifetimeExtensions, "a longer lifetime of table "+name); err != nil {
+			return err
+		}
+		next.DefersExtensions = true
 	}
-	return compiled
+	return nil
 }
 
-// advanceRewrite takes one step toward the end of the StaleExpiries of current, which must have no target, unless another server
-// is doing so.
-func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progress, isOwner bool, err error) {
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	step := backfillStep{
-		Catalog: c, current: current, progressKey: current.record.StaleExpiries.getProgressKey(),
-		tables: slices.DeleteFunc(slices.Clone(current.schema.Tables), func(table *schema.Table) bool { return !table.HasStaleExpiries }),
+// listEarlyExtensions returns the primary ids of the tables whose rows a server below clusterversion.LifetimeExtensions may have
+// extended for the target of r.
+func (r *record) listEarlyExtensions() (primaryIDs []uint64) {
+	if r.Target == nil || r.Target.DefersExtensions {
+		return nil
 	}
-	switch err = step.run(); {
-	case err == nil || errors.Is(err, errMustWait):
-		progress := step.describeProgress()
-		progress.IsRewrite = true
-		return progress, err == nil, nil
-	case errors.Is(err, errBackfillEnded):
-		next := *current.record
-		next.endsRewrite = true
-		_, err = c.publish(ctx, current, next, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) { return []kv.Pair{{Key: step.progressKey}}, nil })
+	for _, layout := range listExtendedTables(&r.Active, r.Target) {
+		primaryIDs = append(primaryIDs, layout.PrimaryID)
 	}
-	return Progress{}, err == nil, err
+	return primaryIDs
 }
 
-// awaitRewrite is the step of a rollout after the activation of a shorter lifetime.
-func (r *rollout) awaitRewrite(ctx context.Context) (time.Duration, error) {
-	at, err := r.Store.GetFreshStamp(storageTimeout)
-	if err != nil {
-		return 0, err
-	}
-	current, err := r.getProgram(at)
-	if err != nil {
-		return 0, err
-	}
-	r.isDone = current.record.StaleExpiries.PrimaryIDs == nil
-	if r.isDone || current.record.Target != nil {
-		return retryDelay, nil
-	}
-	return r.reportStep(r.advanceRewrite(ctx, current))
+// abandonEarlyExtension gives up the target of current, so that a rewrite restores the active lifetime.
+func (c *Catalog) abandonEarlyExtension(ctx context.Context, current *program) error {
+	const reason = "a server of an earlier release began this deploy of a longer lifetime; finish the upgrade of the cluster, and deploy again"
+	next := *current.record
+	next.Target, next.IsEnforced, next.Refusal = nil, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
+	_, err := c.publish(ctx, current, next, nil)
+	return err
 }
 
 // compareLifetimes lists a change of the lifetime of a table that keeps its rows.
@@ -152,7 +106,7 @@ func (l *changeList) compareLifetimes(subject string, previous, next *schema.Lif
 
 func describeLifetime(lifetime *schema.Lifetime) string { return "rows expire " + lifetime.String() }
 
-// countRemovedRows adds to r.changes how many rows each shorter lifetime of next would remove now, and sets r.shortensLifetime.
+// countRemovedRows adds to r.changes how many rows each shorter lifetime of next would remove now, and sets r.awaitsRewrite.
 func (r *rollout) countRemovedRows(active, next *release, at kv.Stamp) error {
 	if !next.hasLifetime() {
 		return nil
@@ -169,7 +123,7 @@ func (r *rollout) countRemovedRows(active, next *release, at kv.Stamp) error {
 		}
 		changeIndex := slices.Index(r.changes, Change{changed, "table " + table.Name, describeLifetime(table.Lifetime), true})
 		r.changes[changeIndex].Detail += ", which removes " + summary
-		r.shortensLifetime = true
+		r.awaitsRewrite = true
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -21,6 +22,7 @@ import (
 type offer struct {
 	ID        int      `json:"id"`
 	Code      int      `json:"code"`
+	Seat      *int     `json:"seat,omitzero"`
 	Tags      []string `json:"tags"`
 	SentAt    *int64   `json:"sentAt"`
 	Latitude  *float64 `json:"latitude,omitzero"`
@@ -69,6 +71,13 @@ func loadOfferApp(bundle []byte) (catalog.Code, error) {
 		}
 		return countRows(ctx)
 	})
+	readset.Mutation(app, "offers:insertUnchecked", func(ctx *readset.MutationContext, row offer) (bool, error) {
+		row.Latitude, row.Longitude = new(1.0), new(1.0)
+		return true, offers.Insert(ctx, &row)
+	})
+	readset.Mutation(app, "offers:remove", func(ctx *readset.MutationContext, arguments struct{ ID int }) (bool, error) {
+		return true, offers.Delete(ctx, arguments.ID)
+	})
 	return app.Build()
 }
 
@@ -84,12 +93,23 @@ type offerCluster struct {
 	*testing.T
 	*catalogtest.Node
 	clock *shiftedHost
+	store *kvtest.Store
 }
 
 func startOfferCluster(t *testing.T, bundle string) *offerCluster {
 	t.Parallel()
+	return newOfferCluster(t, bundle)
+}
+
+func newOfferCluster(t *testing.T, bundle string) *offerCluster {
+	return newOfferClusterAtVersion(t, bundle, clusterversion.Latest)
+}
+
+func newOfferClusterAtVersion(t *testing.T, bundle string, version clusterversion.Version) *offerCluster {
 	c := &offerCluster{T: t, clock: &shiftedHost{Host: host.NewSystem()}}
-	c.Node = catalogtest.Start(t, catalog.Config{Store: kvtest.NewStore(c.clock), LoadBundle: loadOfferApp})
+	c.store = newAuditedStore(t, c.clock)
+	c.store.SetClusterVersion(version)
+	c.Node = catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: loadOfferApp})
 	require.NoError(t, c.deploy(bundle, false))
 	return c
 }
@@ -199,27 +219,6 @@ func TestBackfillEndsAfterTheRowsThatItSkipsHaveExpired(t *testing.T) {
 	c.mustPutOffers(0, 10, 0)
 	c.advanceClock(time.Hour - 1500*time.Millisecond)
 	require.NoError(t, c.deploy("1h id", false))
-	c.requireCount(0)
-}
-
-func TestRefusedLongerLifetimeIsUndone(t *testing.T) {
-	c := startOfferCluster(t, "1h")
-	rows := make([]string, 2500) // the first batch of the backfill commits, and the second finds the duplicate
-	sentAt := c.clock.WallClock().UnixMilli()
-	for id := range rows {
-		rows[id] = fmt.Sprintf(`{"id":%d,"code":%d,"tags":["a"],"sentAt":%d}`, id, id, sentAt-int64(1+id))
-	}
-	for offset := 0; offset < len(rows); offset += maxPutRowCount {
-		c.MustCall(t, "offers:put", `{"Rows":[`+strings.Join(rows[offset:offset+maxPutRowCount], ",")+`]}`)
-	}
-	c.MustCall(t, "offers:put", fmt.Sprintf(`{"Rows":[{"id":5000,"code":-1,"tags":["a"],"sentAt":%d},{"id":5001,"code":-2,"tags":["a"],"sentAt":%[1]d}]}`, sentAt))
-	require.ErrorContains(t, c.deploy("9h sentAt", false), "duplicate in unique index")
-	require.Eventually(t, func() bool {
-		at, err := c.Store.GetFreshStamp(catalogtest.Timeout)
-		current, schemaErr := c.GetSchema(at)
-		return err == nil && schemaErr == nil && !current.Tables[0].HasStaleExpiries
-	}, catalogtest.Timeout, 10*time.Millisecond)
-	c.advanceClock(time.Hour)
 	c.requireCount(0)
 }
 

@@ -37,15 +37,16 @@ func (c *Catalog) maintain(ctx context.Context) {
 		isOwner := false
 		switch {
 		case err != nil:
-		case current.record.ExactStartTime == 0 && clusterVersion >= clusterversion.GroupVersions:
+		case current.record.ExactStartTime == 0 && clusterVersion >= clusterversion.GroupVersions, c.needsVerification(current.record):
 			_, err = c.publish(ctx, current, *current.record, nil)
-		case current.record.Target != nil:
+		case current.record.Target != nil || current.record.StaleExpiries.PrimaryIDs != nil:
 			_, isOwner, err = c.advanceChange(ctx, current, at)
-		case current.record.StaleExpiries.PrimaryIDs != nil:
-			_, isOwner, err = c.advanceRewrite(ctx, current)
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
 				maintainedVersion, maintainedClusterVersion = current.version, clusterVersion
+				for _, message := range describeDuplicates(current.record.Duplicates) {
+					c.Logger.Error("a unique index is damaged", "problem", message)
+				}
 			}
 		}
 		if err != nil && !errors.Is(err, kv.ErrCatalogChanged) && ctx.Err() == nil {

@@ -62,10 +62,10 @@ func divideRows(store kv.Store, at kv.Stamp, span kv.Span) (parts []storedPart, 
 }
 
 // planParts sets progress.Parts, unless the table is empty.
-func (s *backfillStep) planParts(span kv.Span) (err error) {
-	progress := &s.progress
+func (s *backfillStep) planParts(changed *schema.Table) (err error) {
+	progress, span := &s.progress, changed.Primary.GetSpan()
 	if progress.EndKey == nil {
-		last, err := readFirstPairs(s.Store, s.at, kv.ReadRange{Span: span, Reverse: true, Limit: 1})
+		last, err := readFirstPairs(s.Store, s.at, kv.ReadRange{Span: span, Reverse: true, Limit: 1, IncludesExpired: changed.ExtensionTime != 0})
 		if err != nil || len(last.Pairs) == 0 {
 			return err
 		}
@@ -83,7 +83,7 @@ func (s *backfillStep) planParts(span kv.Span) (err error) {
 // spreadNewIndexes divides the new indexes of a large table into regions, since one region applies its writes on one thread.
 func (s *backfillStep) spreadNewIndexes(changed *schema.Table) error {
 	spreader, hasRegions := s.Store.(kv.Spreader)
-	if !hasRegions || changed.Change == nil || len(changed.Change.NewIndexes) == 0 || s.progress.TableBytes < minSpreadBytes {
+	if !hasRegions || s.release == nil || len(changed.Change.NewIndexes) == 0 || s.progress.TableBytes < minSpreadBytes {
 		return nil
 	}
 	sample := table.Backfill{Table: changed}
@@ -108,7 +108,7 @@ func (s *backfillStep) spreadNewIndexes(changed *schema.Table) error {
 func (s *backfillStep) processTable(changed *schema.Table) (err error) {
 	progress := &s.progress
 	if len(progress.Parts) == 0 {
-		if err := s.planParts(changed.Primary.GetSpan()); err != nil {
+		if err := s.planParts(changed); err != nil {
 			return err
 		}
 		if err := s.spreadNewIndexes(changed); err != nil {
@@ -149,7 +149,11 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 			Catalog: s.Catalog, current: s.current, table: changed, span: kv.Span{Start: part.Start, End: part.End},
 			listStamp: kv.Stamp{Timestamp: progress.SnapshotTime, CatalogVersion: s.at.CatalogVersion},
 		}
-		err := batch.run()
+		runBatch := batch.run
+		if s.release == nil {
+			runBatch = batch.rewriteRows
+		}
+		err := runBatch()
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
@@ -158,6 +162,7 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 				part.Start = nil
 			}
 			progress.RowCount, progress.LastSkippedExpiry = progress.RowCount+batch.rowCount, max(progress.LastSkippedExpiry, batch.lastSkippedExpiry)
+			progress.Duplicates = addDuplicates(progress.Duplicates, batch.duplicates)
 		} else if failure == nil || errors.As(err, new(*table.RowViolation)) {
 			failure = err
 		}

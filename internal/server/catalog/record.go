@@ -55,10 +55,11 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	// publish sets these three. PreviousVersion is nil in a record that an earlier release wrote.
+	// publish sets these four. PreviousVersion is nil in a record that an earlier release wrote.
 	PreviousVersion *uint64       `json:"previousVersion,omitzero"`
 	StaleExpiries   staleExpiries `json:"staleExpiries,omitzero"`
 	exactHistory
+	indexVerification
 
 	deployOrder
 
@@ -72,6 +73,8 @@ type release struct {
 	Go         component       `json:"go,omitzero"`
 	TypeScript component       `json:"typescript,omitzero"`
 	GoCheck    *schema.GoCheck `json:"goCheck,omitzero"` // of a target
+	// DefersExtensions is set in a target with a longer lifetime, unless an earlier release proposed it; see listEarlyExtensions.
+	DefersExtensions bool `json:"defersExtensions,omitzero"`
 
 	ScheduleVersions scheduleVersions `json:"scheduleVersions,omitempty"`
 
@@ -278,6 +281,11 @@ func ReadSchema(store kv.Store) (*schema.Schema, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ReadSchemaAt(store, at)
+}
+
+// ReadSchemaAt is ReadSchema for the schema in force at the stamp.
+func ReadSchemaAt(store kv.Store, at kv.Stamp) (*schema.Schema, error) {
 	current, err := readRecord(store, at)
 	if err != nil {
 		return nil, err

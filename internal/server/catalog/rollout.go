@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/table"
 )
 
 const (
@@ -39,21 +40,22 @@ type rollout struct {
 	localStartTime time.Time
 	knownTimestamp kv.Timestamp // the newest at localStartTime
 
-	releaseID        uint64 // 0 until the release is the target or active
-	planned          release
-	isHotfix         bool
-	pendingIndexes   []string // that are being built when a hotfix is done
-	changes          []Change
-	hasProposed      bool
-	isDone           bool
-	shortensLifetime bool
-	deployed         component // the code of this deploy's language
+	releaseID      uint64 // 0 until the release is the target or active
+	planned        release
+	isHotfix       bool
+	pendingIndexes []string // that are being built when a hotfix is done
+	changes        []Change
+	hasProposed    bool
+	isDone         bool
+	awaitsRewrite  bool
+	duplicates     []table.Duplicate // as last read
+	deployed       component         // the code of this deploy's language
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
 func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	err := r.advanceUntilDone(ctx, r.advance)
-	if err == nil && r.shortensLifetime && !r.IsDryRun {
+	if err == nil && r.awaitsRewrite && !r.IsDryRun {
 		r.isDone = false
 		err = r.advanceUntilDone(ctx, r.awaitRewrite)
 	}
@@ -68,7 +70,7 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	}
 	return Deployment{
 		ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes, Functions: r.deployed.Functions, Tables: r.deployed.Tables,
-		PendingIndexes: r.pendingIndexes,
+		PendingIndexes: r.pendingIndexes, Warnings: describeDuplicates(r.duplicates),
 	}, nil
 }
 
@@ -108,6 +110,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	r.duplicates = current.record.Duplicates
 	switch stored := current.record; {
 	case r.releaseID == 0:
 		return 0, r.propose(ctx, current, at)
@@ -121,7 +124,9 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case !stored.Target.hasSameCode(&r.planned):
 		return 0, function.NewError(errorcode.Conflict, "a later deploy replaced the code of this one, and continues its check of the rows")
 	}
-	return r.reportStep(r.advanceChange(ctx, current, at))
+	progress, isOwner, err := r.advanceChange(ctx, current, at)
+	progress.IsRewrite, progress.IsEarlierRewrite = false, progress.IsRewrite
+	return r.reportStep(progress, isOwner, err)
 }
 
 // reportStep returns the delay before the next step of a backfill.
@@ -147,6 +152,10 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err != nil {
 		return err
 	}
+	if err := r.planExtensions(&stored.Active, &next); err != nil {
+		return err
+	}
+	r.awaitsRewrite = next.DefersExtensions
 	r.planned, r.deployed = next, next.TypeScript
 	if r.bundle == nil {
 		r.deployed = next.Go
@@ -157,7 +166,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if stored.Target == nil && isActive {
 		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.isDone = stored.Active.ID, true
-			r.shortensLifetime = stored.StaleExpiries.PrimaryIDs != nil // the deploy that this repeats was interrupted
+			r.awaitsRewrite = stored.StaleExpiries.PrimaryIDs != nil // the deploy that this repeats was interrupted
 		}
 		return err
 	}
@@ -231,6 +240,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	})
 	if err == nil {
 		r.releaseID, r.isDone = cmp.Or(next.ID, version), !isPending
+		r.duplicates = r.advanceVerification(stored, &successor).Duplicates
 	}
 	return err
 }
@@ -238,7 +248,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 // activateTarget returns the record in which the target is active.
 func (r *record) activateTarget() record {
 	activated := *r.Target
-	activated.GoCheck = nil
+	activated.GoCheck, activated.DefersExtensions = nil, false
 	if activated.hasSameCode(&r.Active) { // after a hotfix, whose schedules have begun
 		activated.ScheduleVersions = r.Active.ScheduleVersions
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
@@ -24,7 +23,7 @@ import (
 // runWithVirtualClock is newCluster for a test that sleeps. The test must run no function, since runs pool their timers across tests.
 func runWithVirtualClock(t *testing.T, test func(*cluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(&cluster{T: t, store: kvtest.NewStore(host.NewSystem())}) })
+	synctest.Test(t, func(t *testing.T) { test(&cluster{T: t, store: newAuditedStore(t, host.NewSystem())}) })
 }
 
 // startServer does what a server does when it starts.

@@ -51,6 +51,7 @@ func buildApp(isIndexed bool) *readset.App {
 func startFolders(t *testing.T, store kv.Store) (*catalogtest.Node, *aggregate.Kind) {
 	putRows(t, catalogtest.StartApp(t, store, buildApp(false)), 0)
 	node := catalogtest.StartApp(t, store, buildApp(true))
+	t.Cleanup(func() { catalogtest.AuditIndexes(t, store) })
 	var folders sync.WaitGroup
 	t.Cleanup(folders.Wait)
 	for range 3 {

@@ -60,19 +60,7 @@ func (d Definition) FindExpiringTable() string {
 }
 
 // ComputeExpiry returns the timestamp at which a row with fields, and each of its index entries, is stored to expire, or 0 for never.
-// While a schema change extends the lifetime, that is the later of the two expiries.
 func (t *Table) ComputeExpiry(fields []value.Value) kv.Timestamp {
-	expiry := t.computeOwnExpiry(fields)
-	if expiry == 0 || t.Change == nil || t.Change.longerLived == nil {
-		return expiry
-	}
-	if extended := t.Change.longerLived.computeOwnExpiry(fields); extended == 0 || extended > expiry {
-		return extended
-	}
-	return expiry
-}
-
-func (t *Table) computeOwnExpiry(fields []value.Value) kv.Timestamp {
 	if t.Lifetime == nil {
 		return 0
 	}

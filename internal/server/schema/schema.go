@@ -34,8 +34,10 @@ type Table struct {
 	HasGeneratedKey bool
 	Lifetime        *Lifetime // or nil
 	// HasStaleExpiries means that a change of the lifetime has yet to reach some rows, so that their stored expiry may differ from
-	// ComputeExpiry. It is never earlier than Lifetime gives, and always equals the expiry of the row's index entries.
+	// ComputeExpiry. It always equals the expiry of the row's index entries.
 	HasStaleExpiries bool
+	// ExtensionTime, unless 0, means that a row whose stored expiry is above it may yet get a later expiry, even if it has expired.
+	ExtensionTime kv.Timestamp
 	// Change is what a schema change in progress requires of the rows, or nil.
 	Change *Change
 
@@ -84,8 +86,6 @@ type Change struct {
 	NewIndexes []*Index
 	// QueuePrefix is that of GoCheck.QueueID, or nil.
 	QueuePrefix []byte
-
-	longerLived *Table // the successor, if some rows may expire later in it
 }
 
 // Compile prepares active. target is nil unless a schema change is in progress.
@@ -105,7 +105,6 @@ func Compile(active Layout, target *Target) *Schema {
 		table := compileTable(&layout)
 		if target != nil {
 			table.Change = computeChange(&layout, successors[layout.PrimaryID], target)
-			table.HasStaleExpiries = table.Change != nil && table.Change.longerLived != nil
 		}
 		compiled.Tables = append(compiled.Tables, table)
 		compiled.tablesByName[table.Name] = table
@@ -166,10 +165,7 @@ func computeChange(current, next *TableLayout, target *Target) *Change {
 			change.NewIndexes = append(change.NewIndexes, successor.Indexes[position])
 		}
 	}
-	if next.Definition.Lifetime.MayOutlast(current.Definition.Lifetime) {
-		change.longerLived = successor
-	}
-	if change.Successor == nil && change.longerLived == nil && change.NewIndexes == nil {
+	if change.Successor == nil && change.NewIndexes == nil {
 		return nil
 	}
 	return change

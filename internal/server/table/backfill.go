@@ -14,8 +14,7 @@ import (
 )
 
 // Backfill checks a batch of existing rows against Table.Change, and collects their entries in the new indexes. A row that
-// the change refuses causes a *RowViolation. If Table.HasStaleExpiries, it also writes each row and its other entries again, and
-// then needs no Change.
+// the change refuses causes a *RowViolation.
 type Backfill struct {
 	Table *schema.Table
 	// ByteCount is the size of the rows and entries so far.
@@ -48,15 +47,8 @@ func (b *Backfill) AddRow(row kv.Pair) error {
 	}
 	b.ByteCount += len(row.Key) + len(row.Value)
 	firstIndex := len(b.entries)
-	if b.Table.Change != nil {
-		if err := b.addEntries(row, fields); err != nil {
-			return newRowViolation(b.Table, row.Value, err)
-		}
-	}
-	if b.Table.HasStaleExpiries {
-		if err := b.addRewrites(row, fields); err != nil {
-			return fmt.Errorf("table %q, key %q: %w", b.Table.Name, row.Key, err)
-		}
+	if err := b.addEntries(row, fields); err != nil {
+		return newRowViolation(b.Table, row.Value, err)
 	}
 	addExpiry(b.entries[firstIndex:], b.Table.ComputeExpiry(fields))
 	return nil
@@ -64,23 +56,6 @@ func (b *Backfill) AddRow(row kv.Pair) error {
 
 // GetEntries returns the writes so far, without those for aggregate indexes.
 func (b *Backfill) GetEntries() []kv.Pair { return b.entries }
-
-// addRewrites adds the row and its entries in the existing indexes.
-func (b *Backfill) addRewrites(row kv.Pair, fields []value.Value) error {
-	b.entries = append(b.entries, row)
-	primaryKey := row.Key[len(b.Table.Primary.Prefix):]
-	for _, target := range b.Table.Indexes {
-		entries, err := target.Kind.AppendEntries(nil, fields, primaryKey)
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			pair := entry.ToPair(primaryKey)
-			b.entries, b.ByteCount = append(b.entries, pair), b.ByteCount+len(pair.Key)+len(pair.Value)
-		}
-	}
-	return nil
-}
 
 func (b *Backfill) addEntries(row kv.Pair, fields []value.Value) error {
 	if err := b.Table.CheckChange(fields); err != nil {

@@ -123,13 +123,18 @@ func (s *Session) AddEntryPrefetch(table *schema.Table, fields []value.Value) er
 
 // newDuplicateError names the other row only in the Detail, since the caller may not be allowed to read it.
 func newDuplicateError(target *schema.Index, otherPrimaryKey []byte) *function.Error {
-	otherKey := []byte{'['}
-	for component, rest, ok := value.CutKey(otherPrimaryKey); ok; component, rest, ok = value.CutKey(rest) {
-		otherKey = append(component.AppendJSON(otherKey), ',')
-	}
 	failure := function.NewUsageError("%s", target.DescribeDuplicate("another row"))
-	failure.Detail = fmt.Sprintf("%s (its primary key is %s)", failure.Message, value.CloseList(otherKey, ']'))
+	failure.Detail = fmt.Sprintf("%s (its primary key is %s)", failure.Message, formatPrimaryKey(otherPrimaryKey))
 	return failure
+}
+
+// formatPrimaryKey returns the components of primaryKey as a JSON array.
+func formatPrimaryKey(primaryKey []byte) []byte {
+	formatted := []byte{'['}
+	for component, rest, ok := value.CutKey(primaryKey); ok; component, rest, ok = value.CutKey(rest) {
+		formatted = append(component.AppendJSON(formatted), ',')
+	}
+	return value.CloseList(formatted, ']')
 }
 
 // appendReferencedKey appends the key of the row that a secondary index entry refers to.

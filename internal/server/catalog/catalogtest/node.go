@@ -3,6 +3,7 @@ package catalogtest
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"testing"
@@ -95,7 +96,7 @@ func (n *Node) Call(name, arguments string) (string, error) {
 	}
 	var outcome function.Outcome
 	if callee.Kind().Has(function.Writes) {
-		request := mutation.Request{Function: name, Arguments: []byte(arguments), Identity: n.Identity, IsAdmin: true, ID: uuid.Must(uuid.NewV7())}
+		request := mutation.Request{Function: name, Arguments: []byte(arguments), Identity: n.Identity, IsAdmin: true, ID: newRequestID()}
 		var reply mutation.Reply
 		pool := batch.NewPool(host.NewSystem(), 1, n.Store.Flush)
 		defer pool.Close()
@@ -114,6 +115,13 @@ func (n *Node) Call(name, arguments string) (string, error) {
 		err = errors.Join(err, outcome.Thrown)
 	}
 	return string(outcome.Value), err
+}
+
+// newRequestID is dated by time.Now, which may be virtual. The times of uuid.NewV7 never fall within a process.
+func newRequestID() uuid.UUID {
+	id := uuid.Must(uuid.NewV7())
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))[2:])
+	return id
 }
 
 // MustCall is Call that fails the test on an error.

@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/changelog"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+)
+
+// Each row is stored with its expiry, and reads trust that. So only an active schema may determine it: a deploy that changes a lifetime
+// writes no expiry until its activation, after which a rewrite gives each row the new lifetime. A backfill waits for the end of a
+// rewrite, and so sees every row that the active schema has.
+
+const (
+	// rowProtectionLifetime is how long storage keeps the rows that await a longer lifetime while no server rewrites them.
+	rowProtectionLifetime      = time.Hour
+	rowProtectionRenewInterval = time.Minute
+)
+
+// staleExpiries lists the tables in which some rows are stored with another expiry than the active schema gives, or whose unique
+// indexes have yet to be verified.
+type staleExpiries struct {
+	PrimaryIDs []uint64 `json:"primaryIds"`
+	// StartVersion is the catalog version from which the rewrite of these tables counts. Deploys that leave the list alone keep it.
+	StartVersion uint64 `json:"startVersion"`
+	// ExtensionTimes has table.Rewrite.ExtensionTime by primary id.
+	ExtensionTimes map[uint64]kv.Timestamp `json:"extensionTimes,omitempty"`
+}
+
+// getProgressKey returns a key above the records of all versions, which deleteOldVersions keeps.
+func (s *staleExpiries) getProgressKey() []byte {
+	return binary.BigEndian.AppendUint64(getProgressKey(math.MaxUint64), s.StartVersion)
+}
+
+// findStaleExpiries returns the StaleExpiries of next, which is the catalog version that succeeds previous.
+func findStaleExpiries(previous, next *record, version uint64) staleExpiries {
+	stale, hasNewWork := staleExpiries{StartVersion: version, ExtensionTimes: map[uint64]kv.Timestamp{}}, false
+	lifetimes, earlyIDs, remaining := previous.Active.mapLifetimes(), previous.listEarlyExtensions(), previous.StaleExpiries
+	if next.endsRewrite {
+		remaining = staleExpiries{}
+	}
+	for _, layout := range next.Active.Layout.Tables {
+		id, lifetime := layout.PrimaryID, layout.Definition.Lifetime
+		previousLifetime, existed := lifetimes[id]
+		isExtended := lifetime.MayOutlast(previousLifetime)
+		needsVerification := next.HasIndexVerification && !previous.HasIndexVerification && hasUniqueIndex(layout)
+		isNew := existed && (isExtended || previousLifetime.MayOutlast(lifetime) || needsVerification || slices.Contains(earlyIDs, id))
+		if !isNew && !slices.Contains(remaining.PrimaryIDs, id) {
+			continue
+		}
+		stale.PrimaryIDs, hasNewWork = append(stale.PrimaryIDs, id), hasNewWork || isNew
+		if extensionTime := remaining.ExtensionTimes[id]; extensionTime != 0 {
+			stale.ExtensionTimes[id] = extensionTime
+		} else if isExtended {
+			stale.ExtensionTimes[id] = version
+		}
+	}
+	switch {
+	case stale.PrimaryIDs == nil:
+		return staleExpiries{}
+	case !hasNewWork && slices.Equal(stale.PrimaryIDs, remaining.PrimaryIDs):
+		return remaining
+	}
+	return stale
+}
+
+// markStaleTables applies r.StaleExpiries to the schema of r.
+func (r *record) markStaleTables(compiled *schema.Schema) *schema.Schema {
+	staleIDs := slices.Concat(r.StaleExpiries.PrimaryIDs, r.listEarlyExtensions())
+	for index, marked := range compiled.Tables {
+		id := r.Active.Layout.Tables[index].PrimaryID
+		marked.HasStaleExpiries, marked.ExtensionTime = slices.Contains(staleIDs, id), r.StaleExpiries.ExtensionTimes[id]
+	}
+	return compiled
+}
+
+// advanceRewrite takes one step toward the end of the StaleExpiries of current, unless another server is doing so. It requires
+// c.changeMutex.
+func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progress, isOwner bool, err error) {
+	stale := &current.record.StaleExpiries
+	if stale.StartVersion != c.protectedVersion || time.Since(c.protectionTime) >= rowProtectionRenewInterval {
+		if err := c.protectExpiredRows(stale, rowProtectionLifetime); err != nil {
+			return Progress{}, false, err
+		}
+		c.protectedVersion, c.protectionTime = stale.StartVersion, time.Now()
+	}
+	step := backfillStep{
+		Catalog: c, current: current, progressKey: stale.getProgressKey(),
+		tables: slices.DeleteFunc(slices.Clone(current.schema.Tables), func(table *schema.Table) bool { return !table.HasStaleExpiries }),
+	}
+	switch err = step.run(); {
+	case err == nil || errors.Is(err, errMustWait):
+		progress := step.describeProgress()
+		progress.IsRewrite = true
+		return progress, err == nil, nil
+	case errors.Is(err, errBackfillEnded):
+		next := *current.record
+		next.endsRewrite, next.Duplicates = true, step.progress.Duplicates
+		_, err = c.publish(ctx, current, next, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) { return []kv.Pair{{Key: step.progressKey}}, nil })
+		if err == nil {
+			err = c.protectExpiredRows(stale, 0)
+		}
+	}
+	return Progress{}, err == nil, err
+}
+
+// protectExpiredRows keeps storage, for duration, from removing the rows that expire before the rewrite of stale has extended them.
+func (c *Catalog) protectExpiredRows(stale *staleExpiries, duration time.Duration) error {
+	protector, isProtector := c.Store.(changelog.Protector)
+	if !isProtector || len(stale.ExtensionTimes) == 0 {
+		return nil
+	}
+	timestamp := slices.Min(slices.Collect(maps.Values(stale.ExtensionTimes)))
+	protection := &wire.SnapshotProtection{Id: timestamp}
+	if duration > 0 {
+		protection.Timestamp, protection.Expiry = timestamp, c.Store.GetNewestStamp().Timestamp+kv.Timestamp(duration.Microseconds())
+	}
+	return protector.SetSnapshotProtection(protection, storageTimeout)
+}
+
+// awaitRewrite is the step of a rollout after the activation of another lifetime.
+func (r *rollout) awaitRewrite(ctx context.Context) (time.Duration, error) {
+	at, err := r.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return 0, err
+	}
+	current, err := r.getProgram(at)
+	if err != nil {
+		return 0, err
+	}
+	r.duplicates = current.record.Duplicates
+	if current.record.StaleExpiries.PrimaryIDs == nil {
+		r.isDone = true
+		return 0, nil
+	}
+	return r.reportStep(r.advanceChange(ctx, current, at))
+}
+
+// rewriteRows is run for a rewrite. A mutation gives the rows that it writes the right expiry, so no row causes a second conflict.
+func (b *rowBatch) rewriteRows() (err error) {
+	for rowCount := backfillRowCount; rowCount > 0; rowCount /= 4 {
+		err = attemptPastCache(b.Store, b.current.version, func(snapshot *directSnapshot) ([]kv.Pair, error) {
+			return b.listRewrites(snapshot, rowCount)
+		})
+		if !errors.Is(err, kv.ErrConflict) {
+			break
+		}
+	}
+	return err
+}
+
+// listRewrites lists the rows outside the read set of snapshot, and adds only the keys on which the writes depend.
+func (b *rowBatch) listRewrites(snapshot *directSnapshot, maxRowCount int) ([]kv.Pair, error) {
+	rewrite := table.Rewrite{Table: b.table, Timestamp: snapshot.at.Timestamp, ExtensionTime: b.table.ExtensionTime}
+	listed, err := readFirstPairs(b.Store, snapshot.at, kv.ReadRange{Span: b.span, Limit: maxRowCount, IncludesExpired: rewrite.ExtensionTime != 0, IsBackground: true})
+	if err != nil {
+		return nil, err
+	}
+	b.resumeKey, b.rowCount = listed.ResumeKey, 0
+	for _, row := range listed.Pairs {
+		if rewrite.ByteCount >= backfillBytes {
+			b.resumeKey = row.Key
+			break
+		}
+		if err := rewrite.AddRow(row); err != nil {
+			return nil, err
+		}
+		b.rowCount++
+	}
+	if err := snapshot.Prefetch(rewrite.ListExclusiveKeys()); err != nil {
+		return nil, err
+	}
+	rewrite.Finish(snapshot.values)
+	for _, key := range rewrite.Reads {
+		snapshot.reads = append(snapshot.reads, kv.Span{Start: key})
+	}
+	b.duplicates = rewrite.Duplicates
+	return rewrite.Writes, nil
+}

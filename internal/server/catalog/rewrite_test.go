@@ -1,0 +1,204 @@
+package catalog_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// deployWithHook calls hook once, after the first batch of rows. No other task advances the deploy.
+func (c *offerCluster) deployWithHook(bundle string, hook func()) error {
+	c.Close()
+	hasCalled := false
+	_, err := c.Deploy(c.Context(), []byte(bundle), catalog.DeployOptions{Report: func(catalog.Progress) {
+		if !hasCalled {
+			hasCalled = true
+			hook()
+		}
+	}})
+	require.True(c, hasCalled)
+	return err
+}
+
+// putSeat writes one row, whose code is its id.
+func (c *offerCluster) putSeat(id, seat int, age time.Duration) error {
+	sentAt := c.clock.WallClock().Add(-age).UnixMilli()
+	_, err := c.Call("offers:put", fmt.Sprintf(`{"Rows":[{"id":%d,"code":%[1]d,"seat":%d,"tags":["a"],"sentAt":%d}]}`, id, seat, sentAt))
+	return err
+}
+
+func (c *offerCluster) getOffersTable() *schema.Table {
+	current, err := catalog.ReadSchema(c.store)
+	require.NoError(c, err)
+	return current.Tables[0]
+}
+
+func TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1200, 50*time.Minute)
+	require.NoError(t, c.deployWithHook("3h", func() {
+		c.advanceClock(20 * time.Minute)
+		_, err := c.putOffers(5000, 1100, 1, 0)
+		require.NoError(t, err, "row 1100 is absent, so its code is free")
+		c.MustCall(t, "offers:remove", `{"ID":1101}`)
+	}))
+	c.requireCount(1200 + 1 - 2)
+	require.False(t, c.getOffersTable().HasStaleExpiries, "no second rewrite follows")
+	c.advanceClock(2 * time.Hour)
+	c.requireCount(1)
+}
+
+// protectingStore records the protections that have not been released.
+type protectingStore struct {
+	kv.Store
+	protections map[uint64]*wire.SnapshotProtection
+}
+
+func (s protectingStore) SetSnapshotProtection(protection *wire.SnapshotProtection, _ time.Duration) error {
+	s.protections[protection.Id] = protection
+	if protection.Expiry == 0 {
+		delete(s.protections, protection.Id)
+	}
+	return nil
+}
+
+func TestStorageKeepsExpiredRowsUntilTheirRewriteEnds(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 600, 0)
+	c.Close()
+	store := protectingStore{c.store, map[uint64]*wire.SnapshotProtection{}}
+	c.Node = catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadOfferApp})
+	require.NoError(t, c.deployWithHook("3h", func() {
+		require.Len(t, store.protections, 1)
+		for _, protection := range store.protections {
+			require.Equal(t, c.getOffersTable().ExtensionTime, protection.Timestamp)
+		}
+	}))
+	require.Empty(t, store.protections)
+}
+
+func TestRefusedLongerLifetimeNeverTakesEffect(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1200, 0)
+	require.NoError(t, c.putSeat(5000, 7, 0))
+	require.NoError(t, c.putSeat(5001, 7, 0))
+	err := c.deployWithHook("9h seat", func() { require.NoError(t, c.putSeat(-1, 1, 0)) })
+	require.ErrorContains(t, err, "duplicate in unique index")
+	c.advanceClock(time.Hour)
+	c.requireCount(0)
+}
+
+func TestBackfillSeesTheRowsThatAnEarlierRewriteExtends(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1200, 50*time.Minute)
+	require.NoError(t, c.deployWithHook("3h", func() {
+		c.advanceClock(20 * time.Minute)
+		require.NoError(t, c.deploy("3h id", false))
+	}))
+	c.requireCount(1200)
+}
+
+func TestUniqueBackfillFindsADuplicateThatIsAboutToExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newOfferCluster(t, "1h")
+		c.mustPutOffers(0, 600, 0)
+		require.NoError(t, c.putSeat(5000, 7, 0))
+		err := c.deployWithHook("1h seat", func() { require.NoError(t, c.putSeat(5001, 7, time.Hour-1900*time.Millisecond)) })
+		require.ErrorContains(t, err, "duplicate in unique index")
+	})
+}
+
+func TestIndexesMatchRowsThatLiveForSecondsThroughDeploys(t *testing.T) {
+	const rowCount = 12
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			c, random := newOfferCluster(t, "2s"), rand.New(rand.NewPCG(seed, 0))
+			c.Close()
+			writeRows := func(catalog.Progress) {
+				for range random.IntN(rowCount) {
+					time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
+					id, age := random.IntN(rowCount), time.Duration(random.IntN(4000)-2000)*time.Millisecond
+					if random.IntN(5) == 0 {
+						c.MustCall(t, "offers:remove", fmt.Sprintf(`{"ID":%d}`, id))
+					} else if err := c.putSeat(id, random.IntN(8*rowCount), age); err != nil {
+						require.ErrorContains(t, err, "duplicate in unique index", "seed %d", seed)
+					}
+				}
+			}
+			for range 8 {
+				writeRows(catalog.Progress{})
+				bundle := fmt.Sprintf("%ds%s", 1+random.IntN(3), strings.Repeat(" seat", random.IntN(2)))
+				if _, err := c.Deploy(t.Context(), []byte(bundle), catalog.DeployOptions{AllowsBreakingChanges: true, Report: writeRows}); err != nil {
+					require.ErrorContains(t, err, "duplicate in unique index", "seed %d", seed)
+				}
+				catalogtest.AuditIndexes(t, c.store)
+			}
+		})
+	}
+}
+
+func TestUpgradeRepairsUniqueIndexesAndReportsTheirDuplicates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newOfferClusterAtVersion(t, "1h seat", clusterversion.LifetimeExtensions-1)
+		offers := c.getOffersTable()
+		// removeSeatEntry leaves the index as a backfill of an earlier release could.
+		removeSeatEntry := func(seat int) {
+			fields := make([]value.Value, len(offers.Columns))
+			fields[offers.FindColumn("seat").ID] = value.NewNumber(float64(seat))
+			for index, key := range offers.ListExclusiveKeys(fields) {
+				if index.Name == "added" {
+					c.store.Write(kv.Pair{Key: key})
+				}
+			}
+		}
+		require.NoError(t, c.putSeat(1, 10, 0))
+		require.NoError(t, c.putSeat(2, 20, 0))
+		removeSeatEntry(10)
+		removeSeatEntry(20)
+		c.MustCall(t, "offers:insertUnchecked", `{"id":3,"code":3,"seat":20,"tags":["a"],"sentAt":null}`)
+
+		c.store.SetClusterVersion(clusterversion.Latest)
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, c.putSeat(4, 10, 0), "duplicate in unique index", "row 1 has its entry again")
+		deployment, err := c.Deploy(t.Context(), []byte("1h seat"), catalog.DeployOptions{})
+		require.NoError(t, err)
+		require.Len(t, deployment.Warnings, 1)
+		require.Contains(t, deployment.Warnings[0], `"seat" (its primary key is [3]), so the index lacks the row with primary key [2]`)
+
+		c.MustCall(t, "offers:remove", `{"ID":3}`)
+		for _, bundle := range []string{"1h", "1h seat"} {
+			deployment, err = c.Deploy(t.Context(), []byte(bundle), catalog.DeployOptions{AllowsBreakingChanges: true})
+			require.NoError(t, err)
+			require.Empty(t, deployment.Warnings)
+		}
+	})
+}
+
+func TestLongerLifetimeOfAnEarlierReleaseIsAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newOfferClusterAtVersion(t, "1h", clusterversion.LifetimeExtensions-1)
+		c.mustPutOffers(0, 10, 0)
+		require.ErrorContains(t, c.deploy("3h", false), "a longer lifetime of table offers needs cluster version")
+		c.store.SetClusterVersion(clusterversion.Latest)
+		time.Sleep(10 * time.Second)
+		c.Close()
+		records := &cluster{T: t, store: c.store}
+		c.Node = catalogtest.Start(t, catalog.Config{LoadBundle: loadOfferApp, Store: hookedStore{c.store, func() {
+			records.removeRecordFields(`,"defersExtensions":true`)
+		}}})
+		require.ErrorContains(t, c.deploy("3h id", false), "a server of an earlier release began this deploy")
+	})
+}
