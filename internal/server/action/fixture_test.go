@@ -63,6 +63,14 @@ type fixture struct {
 
 // startServer starts a server without deploying.
 func startServer(t *testing.T, config server.Config) *fixture {
+	f := startServerWithoutWaiting(t, config)
+	require.NoError(t, f.server.WaitUntilReady(t.Context()))
+	f.admin = f.connect(servertest.AdminToken)
+	return f
+}
+
+// startServerWithoutWaiting returns a fixture without a client of the admin.
+func startServerWithoutWaiting(t *testing.T, config server.Config) *fixture {
 	f := &fixture{T: t, config: config, log: &lockedBuffer{}}
 	config.Logger, config.Registry = slog.New(slog.NewTextHandler(f.log, nil)), servertest.NewConfig().Registry
 	ctx, cancel := context.WithCancel(t.Context())
@@ -76,8 +84,6 @@ func startServer(t *testing.T, config server.Config) *fixture {
 		require.NoError(t, <-stopped)
 	})
 	t.Cleanup(f.stop)
-	require.NoError(t, f.server.WaitUntilReady(t.Context()))
-	f.admin = f.connect(servertest.AdminToken)
 	return f
 }
 

@@ -1,12 +1,19 @@
 package action_test
 
 import (
+	"crypto/ed25519"
+	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/servertest"
 )
@@ -72,4 +79,81 @@ func TestErrorOfARouteGoesOnlyToTheLog(t *testing.T) {
 		require.NotContains(f, answered.body, "refused")
 		require.Regexp(f, `function="http:POST /events" detail="refused {\\"id\\":\\"refused\\"}`, f.log.String())
 	})
+}
+
+// sendRaw sends a request head as it is, and returns the whole response.
+func (f *fixture) sendRaw(head string) string {
+	socket, err := net.Dial("tcp", strings.TrimPrefix(f.server.GetURL(), "http://"))
+	require.NoError(f, err)
+	defer socket.Close()
+	_, err = io.WriteString(socket, head+"\r\n\r\n")
+	require.NoError(f, err)
+	response, err := io.ReadAll(socket)
+	require.NoError(f, err)
+	return string(response)
+}
+
+func TestHandlerGetsNoPathOfAnotherRoute(t *testing.T) {
+	runInBothLanguages(t, nil, func(f *fixture) {
+		for _, path := range []string{"/files/old/%2e%2E/a", "/files/%2e/old/a", "/files/old/..%2fa", "/files/old%2Fa", "/files/%2Fold/a"} {
+			require.Regexp(f, `^HTTP/1.0 400 `, f.sendRaw("GET /http"+path+" HTTP/1.0"), path)
+		}
+		for sent, expected := range map[string]string{
+			"/files/https%3A%2F%2Fa.example": "/files/https%3A%2F%2Fa.example", "/files/..a/b..": "/files/..a/b..", `/files/a\..\old\b`: "/files/a%5C..%5Cold%5Cb", "/files/a#b": "/files/a%23b",
+		} {
+			require.Contains(f, f.sendRaw("GET /http"+sent+" HTTP/1.0"), "\r\n/files/,"+f.server.GetURL()+"/http"+expected+",")
+		}
+		if strings.HasSuffix(f.Name(), "typescript") {
+			require.Contains(f, f.sendRaw("GET /http/files/a%2Fb|c HTTP/1.0"), "/http/files/a%2Fb|c,")
+		}
+	})
+}
+
+func TestHandlerNeverGetsTheAdminToken(t *testing.T) {
+	runInBothLanguages(t, nil, func(f *fixture) {
+		admin, user := "Bearer "+servertest.AdminToken, "Bearer "+f.signToken("ada")
+		for value, expectedStatus := range map[string]string{
+			user + "\r\nAuthorization: " + admin: "400", admin + ", " + user: "201", user + "," + admin: "201", servertest.AdminToken: "201",
+		} {
+			response := f.sendRaw("GET /http/files/a HTTP/1.0\r\nAuthorization: " + value)
+			require.Regexp(f, "^HTTP/1.0 "+expectedStatus, response)
+			require.NotContains(f, response, servertest.AdminToken)
+		}
+	})
+}
+
+func TestRouteRefusesATokenThatCannotBeVerified(t *testing.T) {
+	provider := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(provider.Close)
+	t.Parallel()
+	config := servertest.NewConfig()
+	deployer := startServer(t, config)
+	require.NoError(t, deployer.deploy("testdata/app"))
+	config.Auth.JWTSecret, config.Auth.Issuer, config.Auth.Audience = "", provider.URL, "app"
+	f := startServerWithoutWaiting(t, config)
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	getStatus := func(issuer string) int {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"iss": issuer, "aud": "app", "sub": "ada", "exp": time.Now().Add(time.Hour).Unix()}).SignedString(key)
+		require.NoError(t, err)
+		return f.send(http.MethodGet, "/http/files/a", "", "Authorization", "Bearer "+token).status
+	}
+	f.waitUntil(func() bool { return f.send(http.MethodGet, "/http/files/a", "").status == http.StatusCreated })
+	require.Equal(t, http.StatusServiceUnavailable, getStatus(provider.URL))
+	require.Equal(t, http.StatusCreated, getStatus("https://sender.example"), "the handler checks a sender's own token")
+}
+
+func TestResponseToHeadKeepsTheLengthOfTheHandler(t *testing.T) {
+	t.Parallel()
+	app := readset.NewApp()
+	app.Version = "1"
+	readset.HTTPAction(app, "GET /file", func(_ *readset.ActionContext, writer http.ResponseWriter, request *http.Request) error {
+		http.ServeContent(writer, request, "file.txt", time.Time{}, strings.NewReader("0123456789"))
+		return nil
+	})
+	config := servertest.NewConfig()
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	require.Equal(t, "10", startServer(t, config).send(http.MethodHead, "/http/file", "").header.Get("Content-Length"))
 }

@@ -183,7 +183,7 @@ func (r *Runner) findCallee(at kv.Stamp, request *Request, allowsInternal bool) 
 }
 
 func findRouteHandler(program function.Program, request *Request) (callee function.Function, err error) {
-	if request.Function, err = function.FindRoute(program, request.HTTP.Request.Method, request.HTTP.GetRoutePath()); err != nil {
+	if request.Function, err = function.FindRoute(program, request.HTTP); err != nil {
 		return nil, err
 	}
 	callee, err = function.FindCallable(program, request.Function, function.HTTPAction, true)

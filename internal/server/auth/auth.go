@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -138,13 +139,15 @@ func (a *Authenticator) AuthenticateWithHook(token string, beginWait WaitHook) (
 		_, err := a.parser.ParseWithClaims(token, claims, findKey)
 		return err
 	}, beginWait)
-	if errors.Is(err, errKeysUnavailable) {
-		return Principal{}, errKeysUnavailable
-	} else if err != nil {
+	if err != nil && !errors.Is(err, errKeysUnavailable) {
 		return Principal{}, newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ": "))
 	}
+	if err != nil {
+		err = errKeysUnavailable
+	}
+	// No key would make the token of another issuer or audience valid, so its refusal is final even without keys.
 	normalizeIssuer(claims, a.config.Issuer)
-	if err := cmp.Or(a.config.checkIssuer(claims), a.config.checkAudience(claims)); err != nil {
+	if err := cmp.Or(a.config.checkIssuer(claims), a.config.checkAudience(claims), err); err != nil {
 		return Principal{}, err
 	}
 	return newPrincipal(claims)
@@ -177,6 +180,11 @@ func newPrincipal(claims jwt.MapClaims) (Principal, error) {
 
 // encodeClaims puts all names and values in one allocation, since they live as long as a connection.
 func encodeClaims(claims jwt.MapClaims) (function.Identity, error) {
+	delete(claims, function.AuthenticatedClaim)
+	delete(claims, function.ClaimNamesClaim)
+	claims[function.ClaimNamesClaim] = slices.DeleteFunc(slices.Sorted(maps.Keys(claims)), func(name string) bool {
+		return name == "exp" || name == "iat" || name == "nbf" || name == "jti"
+	})
 	fields := make([]string, 0, 2*len(claims))
 	for name, claim := range claims {
 		encoded, err := json.Marshal(claim) // canonical, because it sorts object keys
@@ -221,6 +229,15 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (Principal, e
 		return Principal{}, newRefusal(`the Authorization header must have the form "Bearer TOKEN"`)
 	}
 	return a.Authenticate(token)
+}
+
+// ContainsAdminToken reports whether the admin token is a part of text. Its duration does not depend on the bytes of that token.
+func (a *Authenticator) ContainsAdminToken(text string) bool {
+	content, token, matchCount := []byte(text), []byte(a.config.AdminToken), 0
+	for start := 0; len(token) > 0 && start+len(token) <= len(content); start++ {
+		matchCount += subtle.ConstantTimeCompare(content[start:start+len(token)], token)
+	}
+	return matchCount > 0
 }
 
 // CheckCaller returns an error if principal may not call functions.

@@ -52,12 +52,12 @@ func signWithSecret(t *testing.T, overrides jwt.MapClaims) string {
 func TestValidTokenGivesCanonicalClaims(t *testing.T) {
 	authenticator := newAuthenticator(t, Config{JWTSecret: testSecret})
 	principal, err := authenticator.Authenticate(signWithSecret(t, jwt.MapClaims{
-		"exp": 4102444800, "team": json.RawMessage(`{"b": 9007199254740993, "a": 1}`), function.AuthenticatedClaim: false,
+		"exp": 4102444800, "team": json.RawMessage(`{"b": 9007199254740993, "a": 1}`), function.AuthenticatedClaim: false, function.ClaimNamesClaim: []string{},
 	}))
 	require.NoError(t, err)
 	require.Equal(t, Principal{ExpiresAt: time.Unix(4102444800, 0), Identity: function.Identity{
 		"sub": `"alice"`, "iss": `"issuer"`, "aud": `"app"`, "exp": "4102444800",
-		"team": `{"a":1,"b":9007199254740993}`, function.AuthenticatedClaim: "true",
+		"team": `{"a":1,"b":9007199254740993}`, function.AuthenticatedClaim: "true", function.ClaimNamesClaim: `["aud","iss","sub","team"]`,
 	}}, principal)
 }
 

@@ -40,6 +40,10 @@ type Identity map[string]string
 // whether the caller is signed in reads a claim like any other.
 const AuthenticatedClaim = "readset:authenticated"
 
+// ClaimNamesClaim is a claim with the sorted names of the claims of a token, which a run reads when it copies the identity. It
+// omits exp, iat, nbf and jti, which differ between the tokens of one caller.
+const ClaimNamesClaim = "readset:claimNames"
+
 // Call is the input of one run.
 type Call struct {
 	Arguments []byte // as returned by Function.CanonicalizeArguments

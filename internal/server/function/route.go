@@ -1,8 +1,11 @@
 package function
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,6 +25,8 @@ const (
 
 var routeMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete, http.MethodOptions}
 
+var repeatedSlashPattern = regexp.MustCompile("//+")
+
 // HTTPExchange is the request of an HTTPAction, and receives its response.
 type HTTPExchange struct {
 	Request     *http.Request // with an absolute URL; its Body has been read
@@ -32,9 +37,26 @@ type HTTPExchange struct {
 	ResponseBody   []byte
 }
 
-// GetRoutePath returns the path of the request after RoutePrefix.
-func (e *HTTPExchange) GetRoutePath() string {
-	return strings.TrimPrefix(e.Request.URL.Path, RoutePrefix)
+// GetSentPath returns the path of the request with the escapes that its sender wrote. URL.EscapedPath loses them if the path
+// also has a character such as "|".
+func (e *HTTPExchange) GetSentPath() string {
+	return cmp.Or(e.Request.URL.RawPath, e.Request.URL.EscapedPath())
+}
+
+// listPathReadings returns the path after RoutePrefix in each form in which a handler may use it: with each escaped slash inside
+// its segment, as a router reads it; decoded, as in URL.Path; and also without empty segments, as a file system reads that.
+func (e *HTTPExchange) listPathReadings() ([]string, error) {
+	decoded := strings.TrimPrefix(e.Request.URL.Path, RoutePrefix)
+	if slices.ContainsFunc(strings.Split(decoded, "/"), func(segment string) bool { return segment == "." || segment == ".." }) {
+		return nil, NewError(errorcode.InvalidRequest, `the path of a request to a route cannot have a segment "." or "..", even if it is escaped; got %.100q`, decoded)
+	}
+	segments := strings.Split(e.GetSentPath(), "/")
+	for index, segment := range segments {
+		segment, _ = url.PathUnescape(segment) // net/http has checked it
+		segments[index] = strings.ReplaceAll(segment, "/", "%2F")
+	}
+	bySegment := strings.TrimPrefix(strings.Join(segments, "/"), RoutePrefix)
+	return slices.Compact([]string{bySegment, decoded, repeatedSlashPattern.ReplaceAllString(decoded, "/")}), nil
 }
 
 // NewRouteName returns the name of the function for a method and a path, or for all paths that start with path.
@@ -53,7 +75,29 @@ func NewRouteName(method, path string, isPrefix bool) (string, error) {
 }
 
 // FindRoute returns the name of the function for a request: the route with its path, or else with the longest prefix of it.
-func FindRoute(program Program, method, path string) (string, error) {
+// It refuses a path that a handler could take for the path of another route, which may require an identity.
+func FindRoute(program Program, exchange *HTTPExchange) (string, error) {
+	paths, err := exchange.listPathReadings()
+	if err != nil {
+		return "", err
+	}
+	name, err := findRouteByPath(program, exchange.Request.Method, paths[0])
+	if err != nil {
+		return "", err
+	}
+	for _, path := range paths[1:] {
+		otherName, err := findRouteByPath(program, exchange.Request.Method, path)
+		if err != nil {
+			return "", err
+		}
+		if otherName != name {
+			return "", NewError(errorcode.InvalidRequest, "the path %.100q belongs to another route if its escaped slashes are decoded", paths[0])
+		}
+	}
+	return name, nil
+}
+
+func findRouteByPath(program Program, method, path string) (string, error) {
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -89,8 +90,14 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 	if g.isRefusing.Load() {
 		return 0, errNotAccepting
 	}
+	if count := len(request.Header.Values("Authorization")); count > 1 {
+		return 0, newInvalidRequest("the request has %d Authorization headers; send at most one", count)
+	}
 	// The header may hold a credential of the sender's own, which the action checks.
 	principal, tokenErr := g.config.Authenticator.AuthenticateRequest(request)
+	if tokenErr != nil && function.ToError(tokenErr).Code.IsRetryable() { // the token may be valid
+		return 0, function.ToError(tokenErr)
+	}
 	identityErr := g.config.Authenticator.CheckCaller(principal)
 	if identityErr != nil && tokenErr != nil {
 		identityErr = tokenErr
@@ -112,7 +119,7 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 		return 0, failure
 	}
 	defer g.releaseRequest(&holder, &memory, charge)
-	exchange := &function.HTTPExchange{Request: describeRequest(request, principal), RequestBody: body}
+	exchange := &function.HTTPExchange{Request: g.describeRequest(request, principal), RequestBody: body}
 	outcome, err := runner.Call(action.Request{HTTP: exchange, Principal: principal, IdentityErr: identityErr, Caller: caller, Flow: memory.GetFlow()})
 	switch {
 	case err != nil:
@@ -149,13 +156,16 @@ func readRouteBody(writer http.ResponseWriter, request *http.Request, upload io.
 }
 
 // describeRequest returns a copy of request with an absolute URL, and without the admin token.
-func describeRequest(request *http.Request, principal auth.Principal) *http.Request {
+func (g *Gateway) describeRequest(request *http.Request, principal auth.Principal) *http.Request {
 	described := request.Clone(request.Context())
-	described.URL.Scheme, described.URL.Host = "http", request.Host
+	if described.Host == "" { // a URL parser would take the first segment of the path for the host
+		described.Host = fmt.Sprint(request.Context().Value(http.LocalAddrContextKey))
+	}
+	described.URL.Scheme, described.URL.Host = "http", described.Host
 	if request.TLS != nil || request.Header.Get("X-Forwarded-Proto") == "https" {
 		described.URL.Scheme = "https"
 	}
-	if principal.IsAdmin {
+	if principal.Identity == nil && g.config.Authenticator.ContainsAdminToken(request.Header.Get("Authorization")) {
 		described.Header.Del("Authorization")
 	}
 	return described
@@ -168,7 +178,9 @@ func writeExchange(writer http.ResponseWriter, exchange *function.HTTPExchange) 
 	header["Content-Type"] = nil // net/http would guess one
 	maps.Copy(header, exchange.ResponseHeader)
 	header.Del("Transfer-Encoding")
-	header.Set("Content-Length", strconv.Itoa(len(exchange.ResponseBody)))
+	if exchange.Request.Method != http.MethodHead || len(exchange.ResponseBody) > 0 { // a handler may omit the body for HEAD
+		header.Set("Content-Length", strconv.Itoa(len(exchange.ResponseBody)))
+	}
 	writer.WriteHeader(exchange.Status)
 	_ = writeWithTimeout(writer, exchange.ResponseBody, defaultTimeouts.Write) // the client has gone
 }

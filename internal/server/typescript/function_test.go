@@ -104,6 +104,14 @@ func TestTopLevelCodeHasAFixedClockAndSeed(t *testing.T) {
 	assert.Equal(t, result, newTestApp(t, source).requireValue("app:test", "{}"))
 }
 
+func TestTopLevelCodeCannotDrawSecrets(t *testing.T) {
+	for _, expression := range []string{"crypto.randomUUID()", "crypto.getRandomValues(new Uint8Array(8))"} {
+		source := testImports + `const secret = ` + expression + `; export const test = mutation(() => secret);`
+		_, err := loadApp(t, writeApp(t, map[string]string{"app.ts": source}), defaultLimits)
+		assert.ErrorContains(t, err, "top-level code cannot draw random values from crypto", expression)
+	}
+}
+
 func TestMutationsGetTimeAndRandomnessFromTheCall(t *testing.T) {
 	app := newTestApp(t, `export const test = mutation(() => [new Date(), Math.random(), crypto.randomUUID()]);`)
 	result := app.requireValue("app:test", "{}")
@@ -128,7 +136,7 @@ func TestClaimsAreRecordedAsRead(t *testing.T) {
 		export const all = query((ctx) => ctx.auth.getUserIdentity());`)
 	assert.Equal(t, "false", app.requireValue("app:isSignedIn", "{}"))
 	const signedIn = function.AuthenticatedClaim
-	app.identity = function.Identity{signedIn: "true", "sub": `"ann"`, "iss": `"idp"`, "role": `["admin"]`}
+	app.identity = function.Identity{signedIn: "true", "sub": `"ann"`, "iss": `"idp"`, "role": `["admin"]`, "exp": "1", function.ClaimNamesClaim: `["iss","role","sub"]`}
 	for name, expected := range map[string]function.Outcome{
 		"app:nothing":    {Value: []byte("1")},
 		"app:isSignedIn": {Value: []byte("true"), ClaimsRead: []string{signedIn}},
@@ -142,8 +150,8 @@ func TestClaimsAreRecordedAsRead(t *testing.T) {
 	}
 	outcome, err := app.run("app:all", "{}")
 	require.NoError(t, err)
-	assert.JSONEq(t, `{"tokenIdentifier":"idp|ann","subject":"ann","issuer":"idp"}`, string(outcome.Value))
-	assert.Subset(t, outcome.ClaimsRead, []string{"sub", "iss", "email", "name"}, "absent fields are read too")
+	assert.JSONEq(t, `{"tokenIdentifier":"idp|ann","subject":"ann","issuer":"idp","iss":"idp","role":["admin"],"sub":"ann"}`, string(outcome.Value))
+	assert.Subset(t, outcome.ClaimsRead, []string{"sub", "iss", "email", "name", "role", function.ClaimNamesClaim}, "absent fields are read too")
 }
 
 // The server copies the text of a result into its protocol without parsing it.

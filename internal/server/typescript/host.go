@@ -70,6 +70,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("getTime", 0, i.getTime)
 	add("isPast", 1, i.isPast)
 	add("getRandom", 0, i.getRandom)
+	add("getSecureRandom", 0, i.getSecureRandom)
 	add("log", 2, i.writeLog)
 	add("refuse", 1, i.refuseWithMessage)
 	add("checkFieldPath", 2, i.checkFieldPath)
@@ -158,6 +159,15 @@ func (i *instance) getRandom([]quickjs.Value) (quickjs.Value, error) {
 		i.random = rand.New(rand.NewChaCha8(i.call.Seed))
 	}
 	return quickjs.NewNumber(i.random.Float64()), nil
+}
+
+// getSecureRandom refuses top-level code, whose seed anyone with the module's code can compute.
+func (i *instance) getSecureRandom(arguments []quickjs.Value) (quickjs.Value, error) {
+	if i.function == nil {
+		return quickjs.Undefined, i.refuse(function.NewUsageError("top-level code cannot draw random values from crypto, since they would be " +
+			"the same in every cluster; draw them inside the handler, or keep a secret in a variable"))
+	}
+	return i.getRandom(arguments)
 }
 
 func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {

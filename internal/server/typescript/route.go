@@ -3,6 +3,7 @@ package typescript
 import (
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -40,11 +41,23 @@ func (m *module) addRoutes(text []byte) error {
 	return nil
 }
 
+// pathEscaper escapes the characters with which the URL parser of the runtime would see other segments than the router has.
+var pathEscaper = strings.NewReplacer(`\`, "%5C", "#", "%23", " ", "%20")
+
+func formatRequestURL(exchange *function.HTTPExchange) string {
+	target := exchange.Request.URL
+	text := (&url.URL{Scheme: target.Scheme, Host: target.Host}).String() + pathEscaper.Replace(exchange.GetSentPath())
+	if target.ForceQuery || target.RawQuery != "" {
+		text += "?" + target.RawQuery
+	}
+	return text
+}
+
 // callRouteHandler is callHandler for an HTTP action. It puts the response into the exchange, and returns null.
 func (i *instance) callRouteHandler() ([]byte, error) {
 	exchange := i.action.HTTP
 	headers := append(listHeaderPairs(exchange.Request.Header), [2]string{"Host", exchange.Request.Host})
-	text, _ := json.Marshal(messageHead{Method: exchange.Request.Method, URL: exchange.Request.URL.String(), Headers: headers}) // cannot fail
+	text, _ := json.Marshal(messageHead{Method: exchange.Request.Method, URL: formatRequestURL(exchange), Headers: headers}) // cannot fail
 	head, err := i.vm.ParseJSON(string(text))
 	if err != nil {
 		return nil, err

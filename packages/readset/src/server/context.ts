@@ -5,7 +5,7 @@ import type { JsonValue } from "./validators.js";
 /**
  * The verified claims of the caller. Subscribers share a query's run as long as they agree on the
  * claims that it read, so read only what you need. Any other claim is read by its name; spreading
- * or returning the identity gives only the fields listed here.
+ * or returning the identity reads and gives all but `exp`, `iat`, `nbf` and `jti`.
  */
 export interface UserIdentity {
   /** The `sub` claim. */

@@ -48,5 +48,7 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   getTime(): number;
   isPast(time: number): boolean;
   getRandom(): number;
+  /** `getRandom` for ids and secrets. It fails the deploy if top-level code is running. */
+  getSecureRandom(): number;
   log(level: string, text: string): void;
 }

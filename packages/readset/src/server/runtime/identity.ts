@@ -15,10 +15,12 @@ export const CLAIM_NAMES: Record<string, string> = {
   phoneNumber: "phone_number",
 };
 
+/** ClaimNamesClaim of the server's package function. */
+const CLAIM_NAMES_CLAIM = "readset:claimNames";
+
 /**
  * The identity reads each claim on access, so that the server learns which ones a result depends
- * on. Enumeration is limited to a fixed list: a result that depended on the set of claim names
- * could not be shared safely.
+ * on. The list of their names is a claim too.
  */
 export function createAuth(host: Host): Auth {
   function getField(target: any, name: string | symbol): unknown {
@@ -31,7 +33,10 @@ export function createAuth(host: Host): Auth {
   const identity = new Proxy<UserIdentity>({} as UserIdentity, {
     get: getField,
     has: (target, name) => getField(target, name) !== undefined,
-    ownKeys: () => ["tokenIdentifier", ...Object.keys(CLAIM_NAMES)],
+    ownKeys() {
+      const claimNames = (host.getClaim(CLAIM_NAMES_CLAIM) ?? []) as string[];
+      return [...new Set(["tokenIdentifier", ...Object.keys(CLAIM_NAMES), ...claimNames])];
+    },
     getOwnPropertyDescriptor(target, name) {
       const value = name in target ? undefined : getField(target, name);
       return value === undefined ? undefined : { value, enumerable: true, configurable: true };

@@ -43,7 +43,7 @@ function installWebGlobals(host: Host): void {
 }
 
 function createCrypto(host: Host): object {
-  const getRandomInteger = (limit: number) => Math.floor(host.getRandom() * limit);
+  const getRandomInteger = (limit: number) => Math.floor(host.getSecureRandom() * limit);
   return {
     randomUUID: () =>
       "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx".replace(/[xy]/g, (placeholder) => {
