@@ -73,10 +73,11 @@ type Config struct {
 	TLSConfig         *tls.Config // nil serves plain HTTP
 	Auth              auth.Config
 	AllowedOrigins    []string
-	PublicFiles       fs.FS // served at the paths that are no endpoint, or nil
-	CacheBytes        int   // 0 selects the cache's default
-	ClientMemoryBytes int   // 0 selects budget.DefaultLimitBytes
-	RunMemoryBytes    int   // see cache.Config; it includes scheduler.Config.SubqueryTableBytes
+	TrustedProxies    []string // addresses or networks
+	PublicFiles       fs.FS    // served at the paths that are no endpoint, or nil
+	CacheBytes        int      // 0 selects the cache's default
+	ClientMemoryBytes int      // 0 selects budget.DefaultLimitBytes
+	RunMemoryBytes    int      // see cache.Config; it includes scheduler.Config.SubqueryTableBytes
 	// HeartbeatInterval is as in gateway.Config.
 	HeartbeatInterval time.Duration
 	ActionMemoryBytes int // 0 selects action.DefaultMemoryBytes
@@ -142,6 +143,10 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	proxies, err := auth.ParseTrustedProxies(config.TrustedProxies)
+	if err != nil {
+		return nil, err
+	}
 	// The gateway's own heartbeats make TCP keep-alives redundant.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address.String())
 	if err != nil {
@@ -198,6 +203,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Executor:          executor,
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
+		Proxies:           proxies,
 		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
 		CheckReadiness:    s.checkReadiness,
 		MeasureDelays:     s.measureDelays,

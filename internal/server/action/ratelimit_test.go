@@ -1,11 +1,16 @@
 package action_test
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
@@ -56,6 +61,52 @@ func TestRetryOfAMutationIsChargedOnceAndKeepsItsAnswer(t *testing.T) {
 		}
 		require.Equal(f, http.StatusTooManyRequests, mutate(protocol.NewRequestID()))
 	})
+}
+
+func TestMutationWithTooLargeAResultIsCharged(t *testing.T) {
+	t.Parallel()
+	f := startServer(t, servertest.NewConfig())
+	require.NoError(t, f.deployModule("app", `export const large = mutation({ rateLimit: { count: 1, periodMs: 86_400_000 }, handler: async (ctx) => {
+		await ctx.scheduler.runAfter(1e9, "app:large");
+		return "x".repeat(3 << 20);
+	} });`))
+	for _, expectedStatus := range []int{http.StatusRequestEntityTooLarge, http.StatusTooManyRequests} {
+		require.Equal(t, expectedStatus, f.send(http.MethodPost, "/v1/mutation", `{"function": "app:large"}`).status)
+	}
+	require.Empty(t, f.listJobs())
+}
+
+func TestClientsOfATrustedProxyHaveTheirOwnLimits(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	direct := startServer(t, config)
+	require.NoError(t, direct.deployModule("app", `export const once = mutation({ rateLimit: { count: 1, periodMs: 86_400_000 }, handler() {} });`))
+	config.TrustedProxies = []string{"127.0.0.0/8"}
+	proxied := startServer(t, config)
+	mutate := func(f *fixture, forwardedFor string) int {
+		return f.send(http.MethodPost, "/v1/mutation", `{"function": "app:once"}`, "X-Forwarded-For", forwardedFor).status
+	}
+	require.Equal(t, http.StatusOK, mutate(direct, "192.0.2.1"))
+	require.Equal(t, http.StatusTooManyRequests, mutate(direct, "192.0.2.2"))
+	require.Equal(t, http.StatusOK, mutate(proxied, "192.0.2.1"))
+	require.Equal(t, http.StatusTooManyRequests, mutate(proxied, "192.0.2.2, 192.0.2.1"))
+
+	// A WebSocket keeps the address of its handshake when it authenticates.
+	dialer := ws.Dialer{Header: ws.HandshakeHeaderHTTP{"X-Forwarded-For": {"192.0.2.2"}}}
+	socket, buffered, _, err := dialer.Dial(t.Context(), "ws"+strings.TrimPrefix(proxied.server.GetURL(), "http")+protocol.SyncPath)
+	require.NoError(t, err)
+	defer socket.Close()
+	if buffered == nil {
+		buffered = bufio.NewReader(socket)
+	}
+	require.NoError(t, wsutil.WriteClientText(socket, fmt.Appendf(nil, `{"type": %q, "id": 1, "token": ""}`, protocol.TypeAuthenticate)))
+	require.NoError(t, wsutil.WriteClientText(socket, fmt.Appendf(nil, `{"type": %q, "id": 2, "function": "app:once", "requestId": %q}`, protocol.TypeMutation, protocol.NewRequestID())))
+	for text := []byte{}; !bytes.Contains(text, []byte(`"id":2`)); {
+		text, err = wsutil.ReadServerText(bufio.NewReadWriter(buffered, bufio.NewWriter(socket)))
+		require.NoError(t, err)
+		require.NotContains(t, string(text), `"error"`)
+	}
+	require.Equal(t, http.StatusTooManyRequests, mutate(proxied, "192.0.2.2"))
 }
 
 func TestVariablesNeedTheirClusterVersion(t *testing.T) {

@@ -24,6 +24,8 @@ type connection struct {
 	gateway *Gateway
 	stream  net.Conn // socket, or TLS above it
 	socket  *socket
+	// clientAddress is the host and port of the socket's peer, or of the client for which that peer is a trusted proxy.
+	clientAddress string
 
 	memory budget.Account // beside mutex, since each push changes both
 	mutex  sync.Mutex
@@ -75,7 +77,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &connection{gateway: g, lease: granted, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
-	c.partWriter = newPartWriter(request.URL.Query())
+	c.partWriter, c.clientAddress = newPartWriter(request.URL.Query()), request.RemoteAddr
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)
 		return

@@ -33,7 +33,7 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, AdvertisedURL, HeartbeatInterval, and MeasureDelays
+// Config holds a Gateway's dependencies. Only Proxies, Registerer, TLSConfig, AdvertisedURL, HeartbeatInterval, and MeasureDelays
 // together with GetView, may be zero.
 type Config struct {
 	// Host is the clock of Scheduler.
@@ -43,6 +43,7 @@ type Config struct {
 	Executor      *mutation.Executor
 	Authenticator *auth.Authenticator
 	OriginPolicy  *auth.OriginPolicy
+	Proxies       auth.TrustedProxies
 	Memory        *budget.Budget
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error

@@ -68,6 +68,7 @@ func (g *Gateway) newHandler() http.Handler {
 			WriteError(writer, err, false)
 			return
 		}
+		request.RemoteAddr = g.config.Proxies.FindClientAddress(request)
 		g.routes.ServeHTTP(writer, request)
 	})
 }

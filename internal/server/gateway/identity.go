@@ -39,7 +39,7 @@ func (c *connection) authenticate(token string) error {
 	if failure := c.gateway.limits.transfer(&c.account, getIdentityKey(principal)); failure != nil {
 		return failure
 	}
-	c.memory.SetCaller(getCallerKey(principal, c.socket.RemoteAddr().String()))
+	c.memory.SetCaller(getCallerKey(principal, c.clientAddress))
 	c.mutex.Lock()
 	if len(c.subscriptions) > 0 {
 		err = c.gateway.config.Authenticator.CheckCaller(principal)

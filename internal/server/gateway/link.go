@@ -21,7 +21,7 @@ func (g *Gateway) pingClient(now time.Duration) sentPing {
 	}
 	c.mutex.Lock()
 	c.queueControlFrame(ws.NewPingFrame(nil))
-	caller := getCallerKey(c.principal, c.socket.RemoteAddr().String())
+	caller := getCallerKey(c.principal, c.clientAddress)
 	c.flushAndUnlock()
 	_, writtenCount := c.socket.countBytes()
 	return sentPing{c, caller, now, writtenCount}

@@ -1,8 +1,6 @@
 package mutation
 
 import (
-	"errors"
-
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
@@ -21,11 +19,19 @@ func (i *invocation) runCallee(call *function.Call, at kv.Stamp) (function.Outco
 		return function.Outcome{}, err
 	}
 	outcome, err := i.measureRun(call, at)
-	if failure, isFailure := errors.AsType[*function.Error](err); isFailure && failure.Code == errorcode.FunctionTimeout {
-		outcome.Thrown, err = failure, nil // a refusal would commit no write
+	if err == nil {
+		err = i.checkReplySize(&outcome)
+	}
+	if refusal := findRefusal(err); refusal != nil && refusal.Code != errorcode.Internal {
+		outcome, err = function.Outcome{Thrown: refusal, ClaimsRead: outcome.ClaimsRead}, nil // a refusal would commit no write
 	}
 	outcome.Writes, i.isCharged = append(outcome.Writes, charge), err == nil
 	return outcome, err
+}
+
+func (i *invocation) checkReplySize(outcome *function.Outcome) error {
+	_, err := (&record{value: outcome.Value, failure: outcome.Thrown}).encodeWithinLimit()
+	return err
 }
 
 func (i *invocation) measureRun(call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {

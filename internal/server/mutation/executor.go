@@ -205,9 +205,9 @@ func (i *invocation) runResolved(snapshot function.Snapshot, at kv.Stamp, worker
 	}
 	i.record.value, i.record.failure, i.record.isRefusal = outcome.Value, outcome.Thrown, false
 	i.claimsRead = outcome.ClaimsRead
-	reply := i.record.encode()
-	if len(reply) > MaxReplyBytes {
-		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
+	reply, err := i.record.encodeWithinLimit()
+	if err != nil {
+		return nil, nil, err
 	}
 	return outcome.Writes, reply, nil
 }

@@ -57,6 +57,15 @@ func (r *record) encode() []byte {
 	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)
 }
 
+// encodeWithinLimit is encode, or an error if that exceeds MaxReplyBytes.
+func (r *record) encodeWithinLimit() ([]byte, error) {
+	encoded := r.encode()
+	if len(encoded) > MaxReplyBytes {
+		return nil, function.NewLimitError("mutation result of %d bytes exceeds the limit of %d bytes", len(encoded), MaxReplyBytes)
+	}
+	return encoded, nil
+}
+
 // decodeRecord fails with errorcode.OutcomeUnknown: the request committed, but its reply is unreadable.
 func decodeRecord(encoded []byte) (record, error) {
 	newFailure := func(cause string) error {

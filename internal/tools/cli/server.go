@@ -33,6 +33,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags, config := command.Flags(), &f.config
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7411", "host:port for clients")
 	flags.StringSliceVar(&config.AllowedOrigins, "allowed-origins", nil, "origins of web pages that may call the server, besides its own and loopback")
+	flags.StringSliceVar(&config.TrustedProxies, "trusted-proxies", nil, "addresses or networks of the proxies whose X-Forwarded-For names the client")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "file with the admin token (or set "+adminTokenVariable+")")
 	flags.StringVar(&f.jwtSecretFile, "jwt-secret-file", "", "file with the shared secret of HS256 tokens (or set "+jwtSecretVariable+")")
 	flags.StringVar(&config.Auth.Issuer, "jwt-issuer", "", "required iss claim; without a secret or --jwks-url, an OpenID Connect provider")

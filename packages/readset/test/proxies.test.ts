@@ -5,6 +5,8 @@ import { spawn, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import type { IncomingMessage } from "node:http";
+import { get } from "node:https";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir, userInfo } from "node:os";
 import { dirname, join } from "node:path";
@@ -121,6 +123,12 @@ async function deployWithData(url: string, data: string): Promise<void> {
     export const measure = query({ args: {}, handler: () => data.trim().length });
     export const schedule = mutation({ args: {}, handler: (ctx) => ctx.scheduler.runAfter(1e9, "large:schedule", {}) });`;
   await writeFile(join(app, "large.ts"), source);
+  const routes = `import { httpAction, httpRouter } from "readset/server";
+    const http = httpRouter();
+    const handler = httpAction((_, { url, headers }) => Response.json([url.split(":")[0], headers.get("X-Forwarded-For")]));
+    http.route({ method: "GET", path: "/sender", handler });
+    export default http;`;
+  await writeFile(join(app, "http.ts"), routes);
   const schema = await readFile(join(app, "schema.ts"), "utf8");
   await writeFile(join(app, "schema.ts"), schema.replace("entries:", "note: v.optional(v.string()), entries:"));
   await runCli(url, "deploy", "--app", app);
@@ -131,6 +139,11 @@ async function checkCommands(url: string, { name, isMinimal }: ProxySetup): Prom
   assert.equal((await runCli(url, "run", "large:measure")).stdout, "1400000\n");
   if (isMinimal)
     await assert.rejects(deployWithData(url, randomBytes(1_200_000).toString("base64")), /client_max_body_size/);
+  else {
+    const request = get(`${url}/http/sender`, { ca: await readFile(certificateFile) });
+    const [response] = (await once(request, "response")) as [IncomingMessage];
+    assert.equal(await text(response), '["https","127.0.0.1"]');
+  }
 
   const jobId = JSON.parse((await runCli(url, "run", "large:schedule")).stdout) as string;
   assert.ok((await runCli(url, "job", "list")).stdout.includes(jobId));
