@@ -11,8 +11,6 @@ const (
 	// MaxLag is how long after a reader's position storage keeps the versions above that position. It bounds what a stalled or
 	// absent reader costs.
 	MaxLag = time.Hour
-	// resumeMargin is how far a hold is below its reader's position, since a consumer may resume from an earlier checkpoint.
-	resumeMargin = 2 * time.Minute
 	// holdInterval is how far a position advances before its hold follows.
 	holdInterval = time.Minute
 )
@@ -26,7 +24,9 @@ type Protector interface {
 type Hold struct {
 	Protector Protector
 	// ID is random, or else stable for a reader that returns.
-	ID       uint64
+	ID uint64
+	// Margin is how far the hold is below the position, for a reader that may resume from an earlier one.
+	Margin   time.Duration
 	position kv.Timestamp // a multiple of holdInterval, or 0
 }
 
@@ -36,7 +36,7 @@ func (h *Hold) Advance(position kv.Timestamp, timeout time.Duration) error {
 	if position == h.position {
 		return nil
 	}
-	err := h.Protector.SetSnapshotProtection(newProtection(h.ID, position), timeout)
+	err := h.Protector.SetSnapshotProtection(h.newProtection(h.ID, position), timeout)
 	if err == nil {
 		h.position = position
 	}
@@ -49,7 +49,7 @@ func (h *Hold) Leave(timeout time.Duration) error {
 	if h.position == 0 {
 		return nil
 	}
-	if err := h.Protector.SetSnapshotProtection(newProtection(h.position, h.position), timeout); err != nil {
+	if err := h.Protector.SetSnapshotProtection(h.newProtection(h.position, h.position), timeout); err != nil {
 		return err
 	}
 	return h.Release(timeout)
@@ -61,6 +61,6 @@ func (h *Hold) Release(timeout time.Duration) error {
 	return h.Protector.SetSnapshotProtection(&wire.SnapshotProtection{Id: h.ID}, timeout)
 }
 
-func newProtection(id uint64, position kv.Timestamp) *wire.SnapshotProtection {
-	return &wire.SnapshotProtection{Id: id, Timestamp: kv.SubtractDuration(position, resumeMargin), Expiry: position + kv.Timestamp((MaxLag + holdInterval).Microseconds())}
+func (h *Hold) newProtection(id uint64, position kv.Timestamp) *wire.SnapshotProtection {
+	return &wire.SnapshotProtection{Id: id, Timestamp: kv.SubtractDuration(position, h.Margin), Expiry: position + kv.Timestamp((MaxLag + holdInterval).Microseconds())}
 }

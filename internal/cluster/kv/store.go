@@ -299,3 +299,12 @@ type Frontier interface {
 	// DescribeHolder names the region or transaction that determines Get(span).
 	DescribeHolder(span Span) string
 }
+
+// ReadValue returns the value of key, or nil if it has none.
+func ReadValue(store Store, at Stamp, key []byte, timeout time.Duration) ([]byte, error) {
+	results, err := store.Read(at, []ReadRange{{Span: Span{Start: key}}}, timeout)
+	if err != nil || len(results[0].Pairs) == 0 {
+		return nil, err
+	}
+	return results[0].Pairs[0].Value, nil
+}

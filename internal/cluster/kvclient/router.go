@@ -47,6 +47,13 @@ func (r *router) GetClusterVersion() clusterversion.Version {
 	return clusterversion.Decode(r.activeVersion.Load())
 }
 
+// GetClusterID returns 0 until the client has found the cluster.
+func (r *router) GetClusterID() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.clusterID
+}
+
 // observeFailure makes the router ask for routes more often if failure shows that a route was wrong.
 func (r *router) observeFailure(failure *wire.Failure, now time.Duration) {
 	if code := failure.GetCode(); code == wire.Failure_NOT_LEADER || code == wire.Failure_WRONG_REGION {

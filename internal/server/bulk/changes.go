@@ -4,8 +4,12 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/changelog"
@@ -15,6 +19,7 @@ import (
 	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/keyspace"
 )
 
 const (
@@ -26,11 +31,25 @@ const (
 	resolvedInterval = time.Second
 )
 
-// ChangeLine has the fields by which a client follows a change stream. One of them is set.
+// ResumeMargin is how far before the last line that a server has sent a consumer can resume. Sockets and proxies accept the lines of
+// a quiet stream throughout a partition, so it must exceed the time for which a consumer waits and reconnects.
+const ResumeMargin = 15 * time.Minute
+
+// ResumedParameter marks a request that continues an earlier response, and whose tables may thus have been dropped before its position.
+const ResumedParameter = "resumed"
+
+// ChangeLine has the fields by which a client follows a change stream. It has either Error, or Cluster and one of the timestamps.
 type ChangeLine struct {
 	Timestamp kv.Timestamp    `json:"timestamp,omitempty"` // of a transaction, whose changes are in the same line
 	Resolved  kv.Timestamp    `json:"resolved,omitempty"`
-	Error     *protocol.Error `json:"error,omitempty"` // ends the stream
+	Cluster   string          `json:"cluster,omitempty"` // the id of the cluster whose history the timestamp belongs to
+	Error     *protocol.Error `json:"error,omitempty"`   // ends the stream
+}
+
+// changeStore is what a stream needs beyond kv.Store.
+type changeStore interface {
+	changelog.Protector
+	GetClusterID() uint64
 }
 
 // changeStream is one response. It reads one window of timestamps at a time, past the cache and the feed of the subscriptions.
@@ -40,6 +59,7 @@ type changeStream struct {
 	response   http.ResponseWriter
 	output     *bufio.Writer
 	hold       changelog.Hold
+	clusterID  string
 	// position is the timestamp up to which the stream is complete.
 	position kv.Timestamp
 	// maxWindowLength is twice the length of the last window, so that a scan of a backlog reads little that it then drops.
@@ -53,7 +73,7 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 		return nil, function.NewError(errorcode.Overloaded, "the server has its limit of %d change streams", maxStreamCount)
 	}
 	stream := &changeStream{Service: s, tableNames: request.Parameters["table"], response: request.Writer, output: bufio.NewWriterSize(request.Writer, 1<<16)}
-	if err := stream.start(request.Parameters.Get("from")); err != nil {
+	if err := stream.start(request.Parameters); err != nil {
 		return nil, err
 	}
 	defer func() { _ = stream.hold.Leave(time.Second) }() // otherwise the hold stays under its own id
@@ -69,9 +89,9 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 	failure := function.NewError(errorcode.Unavailable, "the server is stopping")
 	if errors.Is(err, kv.ErrSnapshotTooOld) {
 		_ = stream.hold.Release(storageTimeout) // otherwise it lapses after changelog.MaxLag
-		failure = function.NewError(errorcode.InvalidRequest, "storage no longer keeps all changes after %s; start again from an export", kv.FormatTime(stream.position))
-	} else if err != nil {
-		failure = function.ToStorageError(err)
+	}
+	if err != nil {
+		failure = stream.explainFailure(err)
 	}
 	if stream.flushTime.IsZero() {
 		return nil, failure
@@ -80,35 +100,82 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 	return nil, nil                                                                                //nolint:nilnil // as admin.Endpoint specifies
 }
 
-// start checks the parameters, and sets the position to fromText, or to now if that is empty.
-func (c *changeStream) start(fromText string) error {
-	fresh, current, err := c.getFreshSchema()
+// start checks the parameters, and sets the position to the parameter from, or to now if that is empty.
+func (c *changeStream) start(parameters url.Values) error {
+	fresh, _, err := c.getFreshSchema()
 	if err != nil {
 		return err
 	}
 	if _, err := catalog.ReadExactStartTime(c.Store, fresh); err != nil {
 		return err
 	}
-	protector, isProtector := c.Store.(changelog.Protector)
-	if !isProtector {
+	store, hasChangeLog := c.Store.(changeStore)
+	if !hasChangeLog {
 		return function.NewError(errorcode.InvalidRequest, "this server's storage keeps no change log")
 	}
+	c.clusterID = fmt.Sprintf("%016x", store.GetClusterID())
+	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
+	if fromText := parameters.Get("from"); fromText != "" {
+		from, restored, err := c.parsePastTime(fromText, fresh)
+		if err != nil {
+			return err
+		}
+		_, parseErr := strconv.ParseUint(fromText, 10, 64)
+		if err := c.checkPosition(from, parseErr == nil, parameters.Get("cluster"), restored); err != nil {
+			return err
+		}
+		c.position = max(from, restored.EndTimestamp) // the writes of the restore are no changes
+	}
+	if parameters.Has(ResumedParameter) {
+		return nil
+	}
+	return c.checkTableNames(fresh)
+}
+
+// checkTableNames accepts a table that has been dropped since the position.
+func (c *changeStream) checkTableNames(fresh kv.Stamp) error {
+	schemas, err := c.Catalog.ListSchemas(c.position, fresh)
+	if err != nil {
+		return c.explainFailure(err)
+	}
 	for _, name := range c.tableNames {
-		if _, err := findTable(current, name); err != nil {
+		hasTable := func(version catalog.SchemaVersion) bool {
+			_, err := findTable(version.Schema, name)
+			return err == nil
+		}
+		if !slices.ContainsFunc(schemas, hasTable) {
+			_, err := findTable(schemas[0].Schema, name)
 			return err
 		}
 	}
-	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: protector, ID: rand.Uint64()}
-	if fromText == "" {
+	return nil
+}
+
+// explainFailure returns the error of a stream that has ended with err.
+func (c *changeStream) explainFailure(err error) *function.Error {
+	if errors.Is(err, kv.ErrSnapshotTooOld) {
+		return function.NewError(errorcode.InvalidRequest, "storage no longer keeps all changes after %s; start again from an export", kv.FormatTime(c.position))
+	}
+	return function.ToStorageError(err)
+}
+
+// checkPosition refuses a position that may belong to another history. Timestamps follow the clocks, so every cluster has them all, and
+// the original of a restored cluster may have served the stream long after the restore. isTimestamp is false for a time of day.
+func (c *changeStream) checkPosition(from kv.Timestamp, isTimestamp bool, fromCluster string, restored keyspace.RestoreRecord) error {
+	switch {
+	case from == restored.BackupTimestamp: // which both clusters share
 		return nil
-	}
-	from, restored, err := c.parsePastTime(fromText, fresh)
-	if err == nil && restored.BackupTimestamp < from && from < restored.EndTimestamp {
-		err = function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so it lacks the changes from then up to %s; start again from an export",
+	case restored.BackupTimestamp < from && from < restored.EndTimestamp:
+		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so it lacks the changes from then up to %s; start again from an export",
 			kv.FormatTime(restored.BackupTimestamp), kv.FormatTime(from))
+	case fromCluster != "" && fromCluster != c.clusterID:
+		return function.NewError(errorcode.InvalidRequest, "the position %d belongs to cluster %.40q, and this is cluster %q, which has other commits; start again from an export",
+			from, fromCluster, c.clusterID)
+	case fromCluster == "" && isTimestamp && restored.EndTimestamp != 0:
+		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so the position %d may belong to its original; pass the \"cluster\" of the line "+
+			"that had the position, which is %q for a line or an export of this cluster", kv.FormatTime(restored.BackupTimestamp), from, c.clusterID)
 	}
-	c.position = max(from, restored.EndTimestamp) // the writes of the restore are no changes
-	return err
+	return nil
 }
 
 // sendWindow sends the transactions that follow the position, and then waits unless more are due.
@@ -139,7 +206,7 @@ func (c *changeStream) sendWindow() error {
 	if err := http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	if err := encoder.writeTransactions(c.output, versions); err != nil {
+	if err := encoder.writeTransactions(c.output, c.clusterID, versions); err != nil {
 		return err
 	}
 	c.position, c.maxWindowLength = scan.To, max(2*(scan.To-from), kv.Timestamp(resolvedInterval.Microseconds()))
@@ -157,7 +224,7 @@ func (c *changeStream) sendResolved(isForced bool) error {
 	if !isForced && time.Since(c.flushTime) < resolvedInterval {
 		return nil
 	}
-	return c.sendLine(ChangeLine{Resolved: c.position})
+	return c.sendLine(ChangeLine{Resolved: c.position, Cluster: c.clusterID})
 }
 
 func (c *changeStream) sendLine(line ChangeLine) error {

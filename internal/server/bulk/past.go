@@ -48,15 +48,14 @@ func (s *Service) parsePastTime(text string, fresh kv.Stamp) (timestamp kv.Times
 	if timestamp, err = kv.ParseTime(text, fresh.Timestamp); err != nil {
 		return 0, restored, function.NewError(errorcode.InvalidRequest, "%v", err)
 	}
-	results, err := s.Store.Read(fresh, []kv.ReadRange{{Span: kv.Span{Start: keyspace.LastRestore.NewKey()}}}, storageTimeout)
-	if err != nil {
+	if restored, err = keyspace.ReadRestoreRecord(s.Store, fresh, storageTimeout); err != nil {
 		return 0, restored, err
 	}
 	exactStartTime, err := catalog.ReadExactStartTime(s.Store, fresh)
 	if err != nil {
 		return 0, restored, err
 	}
-	switch restored = keyspace.DecodeRestoreRecord(results[0]); {
+	switch {
 	case timestamp > fresh.Timestamp:
 		err = function.NewError(errorcode.InvalidRequest, "%s is in the future; the database's time is %s", kv.FormatTime(timestamp), kv.FormatTime(fresh.Timestamp))
 	case timestamp < restored.BackupTimestamp:

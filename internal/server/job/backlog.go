@@ -8,7 +8,7 @@ import (
 // capacityCheckInterval is how often a backlog looks for free capacity.
 const capacityCheckInterval = 20 * time.Millisecond
 
-// noCapacityError means that this server runs as many actions of a function as it can.
+// noCapacityError means that this server runs as many actions of a function as it can, or that actions are paused.
 type noCapacityError struct{ functionName string }
 
 func (e noCapacityError) Error() string { return "no capacity for another run of " + e.functionName }
@@ -42,6 +42,10 @@ func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]b
 func (r *Runner) drainBacklog(ctx context.Context, functionName string) {
 	for ctx.Err() == nil {
 		time.Sleep(capacityCheckInterval)
+		if !r.isPauseOver() {
+			time.Sleep(maintenanceInterval)
+			continue
+		}
 		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissibleJobs(functionName))
 		if !exists {
 			return

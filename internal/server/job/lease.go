@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -48,9 +49,12 @@ type lease struct {
 
 // listLeaseWrites sets a.lease, unless the action is recurring and its previous run is still in progress, or it sets a.postponed.
 func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	arePaused, err := a.areActionsPaused(at)
+	if arePaused {
+		return nil, cmp.Or[error](err, noCapacityError{a.job.Function})
+	}
 	previous, leased, writes := a.job, *a.job, []kv.Pair(nil)
 	if a.job.State == jobstore.Recurring {
-		var err error
 		if previous, err = jobstore.LoadRecord(snapshot.Get, a.job.GetRunID()); err != nil {
 			return nil, err
 		}

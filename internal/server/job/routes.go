@@ -22,6 +22,8 @@ const (
 	// id for which they failed to the cause.
 	RetryPath  = "/admin/jobs/retry"
 	CancelPath = "/admin/jobs/cancel"
+	// ResumePath takes a POST without a body, and lets the scheduled actions of a restored cluster run.
+	ResumePath = "/admin/jobs/resume"
 	// MaxIDCount bounds the ids of one request, which are changed concurrently.
 	MaxIDCount = 256
 )
@@ -57,6 +59,7 @@ func (r *Runner) ListEndpoints() []admin.Endpoint {
 		{Pattern: "GET " + ListPath, Serve: func(request admin.Request) (any, error) { return nil, r.serveList(request.Writer, request.Parameters) }},
 		newChangeEndpoint(RetryPath, r.RetryJob),
 		newChangeEndpoint(CancelPath, r.CancelJob),
+		{Pattern: "POST " + ResumePath, Serve: func(admin.Request) (any, error) { return struct{}{}, r.ResumeActions() }},
 	}
 }
 

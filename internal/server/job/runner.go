@@ -102,6 +102,9 @@ type Runner struct {
 	lead atomic.Int64
 	// heartbeats limits the writes of heartbeatKey.
 	heartbeats rate.Sometimes
+	// See pause.go.
+	mayRunActions atomic.Bool
+	pauseWarnings rate.Sometimes
 
 	mutex        sync.Mutex
 	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
@@ -132,6 +135,7 @@ func NewRunner(config Config) *Runner {
 		Config: config, watcher: newWatcher(config.Store), flows: map[string]*batch.Flow{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
 		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string][][]byte{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
+	r.pauseWarnings.Interval = pauseWarningInterval
 	r.recurrences.Store(&recurrences{isStored: true})
 	r.registerMetrics()
 	return r

@@ -21,6 +21,7 @@ const (
 	JobQueue          Area = 'j'
 	JobRecords        Area = 'k'
 	ServerLeases      Area = 'l'
+	ClusterState      Area = 'm' // describes this cluster, and so is in no backup
 	LastRestore       Area = 'r'
 	ServerReports     Area = 's'
 	RateLimits        Area = 't'
@@ -39,6 +40,7 @@ var descriptions = map[Area]string{
 	JobQueue:          "job queue",
 	JobRecords:        "job records",
 	ServerLeases:      "server leases",
+	ClusterState:      "state of backups and restores",
 	LastRestore:       "last restore",
 	ServerReports:     "server reports",
 	RateLimits:        "rate limits",
@@ -49,6 +51,11 @@ var descriptions = map[Area]string{
 // NewKey returns the key of the area that ends with suffix. Appending to the key copies it.
 func (a Area) NewKey(suffix ...byte) []byte {
 	return slices.Clip(append([]byte{kv.CatalogPrefix, byte(a)}, suffix...))
+}
+
+// Contains reports whether key is in the area.
+func (a Area) Contains(key []byte) bool {
+	return len(key) >= 2 && key[0] == kv.CatalogPrefix && Area(key[1]) == a
 }
 
 // DescribeKey names the area of a key under kv.CatalogPrefix, for an operator.

@@ -119,7 +119,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 		{"manifest.json", "format version 4, and this binary supports 1 to 3", func([]byte) []byte { return []byte(`{"formatVersion":4}`) }},
 		{lastChunk, lastChunk + " is missing", nil},
 		{lastChunk, lastChunk + " does not match its checksum", flipBit},
-		{lastChunk, lastChunk + " does not match its checksum", func([]byte) []byte { return nil }},
+		{lastChunk, lastChunk + " is missing or empty", func([]byte) []byte { return nil }},
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))

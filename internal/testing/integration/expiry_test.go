@@ -125,12 +125,12 @@ func requireExactTime(t *testing.T, connection *client.Client) {
 	}
 }
 
-func deployModules(t *testing.T, url string, sources map[string]string) {
+func deployModules(t *testing.T, url string, sources map[string]string, flags ...string) {
 	directory := t.TempDir()
 	for name, source := range sources {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(source), 0o600))
 	}
-	_, err := runCommand(t, "deploy", "--app", directory, "--url", url)
+	_, err := runCommand(t, append([]string{"deploy", "--app", directory, "--url", url}, flags...)...)
 	require.NoError(t, err)
 }
 

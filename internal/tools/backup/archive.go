@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ import (
 //	log-FROM-TO-*.chunk     the earlier parts of a large segment
 //
 // A time can be restored if a full backup precedes it, and segments cover the time in between. Each file states a fact about the cluster,
-// so writers need no lock: two of them only produce segments that overlap.
+// so writers need no lock: two of them only produce segments that overlap. A restore does not need the marker.
 const archiveMarkerName = "archive.json"
 
 var archiveNamePattern = regexp.MustCompile(`^(?:full|log-(\d{16}))-(\d{16})([-.].*)$`)
@@ -35,9 +36,11 @@ type segmentRange struct {
 func (r segmentRange) getPrefix() string { return fmt.Sprintf("log-%016d-%016d", r.from, r.to) }
 func (r segmentRange) getName() string   { return r.getPrefix() + segmentSuffix }
 
+func getFullPrefix(timestamp kv.Timestamp) string { return fmt.Sprintf("full-%016d-", timestamp) }
+
 // getFullLocation returns the location of the full backup at timestamp.
 func getFullLocation(location Location, timestamp kv.Timestamp) Location {
-	return prefixedLocation{location, fmt.Sprintf("full-%016d-", timestamp)}
+	return prefixedLocation{location, getFullPrefix(timestamp)}
 }
 
 // archive is one listing of the files of an archive.
@@ -46,6 +49,7 @@ type archive struct {
 	segments       []segmentRange // ascending by from
 	// lastTimestamps has, for every file but the marker, the timestamp of its full backup or the end of its segment.
 	lastTimestamps map[string]kv.Timestamp
+	hasMarker      bool
 }
 
 func listArchive(ctx context.Context, location Location) (*archive, error) {
@@ -55,6 +59,7 @@ func listArchive(ctx context.Context, location Location) (*archive, error) {
 	}
 	a := &archive{lastTimestamps: map[string]kv.Timestamp{}}
 	for _, name := range names {
+		a.hasMarker = a.hasMarker || name == archiveMarkerName
 		match := archiveNamePattern.FindStringSubmatch(name)
 		if match == nil {
 			continue
@@ -72,6 +77,13 @@ func listArchive(ctx context.Context, location Location) (*archive, error) {
 	slices.Sort(a.fullTimestamps)
 	slices.SortFunc(a.segments, func(x, y segmentRange) int { return cmp.Or(cmp.Compare(x.from, y.from), cmp.Compare(x.to, y.to)) })
 	return a, nil
+}
+
+func (a *archive) isEmpty() bool { return !a.hasMarker && len(a.lastTimestamps) == 0 }
+
+// getNewestTime returns the end of the last segment or full backup, or 0.
+func (a *archive) getNewestTime() kv.Timestamp {
+	return max(a.findLastSegment().to, a.findFull(math.MaxInt64))
 }
 
 // findFull returns the timestamp of the newest full backup at or below timestamp, or 0.
@@ -108,12 +120,17 @@ func (a *archive) findChain(from, to kv.Timestamp) (chain []segmentRange, end kv
 	return chain, end, segmentRange{}
 }
 
-// listExpiredFiles returns the files that no restore to a time from oldestTime on needs. Manifests come first, so that an
-// interrupted removal leaves no backup with missing files.
-func (a *archive) listExpiredFiles(oldestTime kv.Timestamp) (names []string) {
+// listExpiredFiles returns the files that no restore to a time from oldestTime on needs.
+func (a *archive) listExpiredFiles(oldestTime kv.Timestamp) []string {
 	firstFull := a.findFull(oldestTime)
-	for name, timestamp := range a.lastTimestamps {
-		if timestamp < firstFull {
+	return a.listForRemoval(func(name string) bool { return a.lastTimestamps[name] < firstFull })
+}
+
+// listForRemoval returns the files that isSelected accepts. Manifests come first, so that an interrupted removal leaves no backup
+// with missing files.
+func (a *archive) listForRemoval(isSelected func(name string) bool) (names []string) {
+	for name := range a.lastTimestamps {
+		if isSelected(name) {
 			names = append(names, name)
 		}
 	}

@@ -66,7 +66,7 @@ func newBucket(name, prefix string, options S3Options) (Location, error) {
 		return nil, fmt.Errorf("--s3-endpoint: %w", err)
 	}
 	return &bucket{
-		client: client, name: name, prefix: strings.Trim(prefix, "/"), credentialSource: source,
+		client: client, name: name, prefix: strings.TrimPrefix(path.Clean("/"+prefix), "/"), credentialSource: source,
 		retries: retry.Policy{Timeout: timeout, IsTransient: isTransientS3Error, OnRetry: options.OnRetry},
 	}, nil
 }
@@ -108,7 +108,7 @@ func (b *bucket) createFile(ctx context.Context, name string, contents []byte) e
 	}
 	// The repetition of a request whose response was lost meets its own object.
 	existing, err := b.readFile(ctx, name, maxManifestBytes)
-	if err == nil && !bytes.Equal(existing, contents) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(existing, contents) {
 		return fs.ErrExist
 	}
 	return err
@@ -151,6 +151,9 @@ func (b *bucket) removeFile(ctx context.Context, name string) error {
 	}), "s3:DeleteObject")
 }
 
+// removeEmptyFile has nothing to do, since an upload is atomic.
+func (b *bucket) removeEmptyFile(string) error { return nil }
+
 // explainDenial adds to a refusal which credentials and permissions it concerns.
 func (b *bucket) explainDenial(err error, permissions string) error {
 	response := getS3Response(err)
@@ -177,7 +180,7 @@ func isTransientS3Error(err error) bool {
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		lookup, isLookup := errors.AsType[*net.DNSError](err)
 		isWrongEndpoint := isUntrusted || isLookup && lookup.IsNotFound || errors.Is(err, http.ErrSchemeMismatch)
-		return !isWrongEndpoint && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrDeadlineExceeded)
+		return !isWrongEndpoint && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrDeadlineExceeded)
 	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
 		return true
 	case http.StatusNotImplemented:

@@ -89,7 +89,7 @@ func cutField(input []byte, number protowire.Number) (contents, rest []byte) {
 func readRequiredFile(ctx context.Context, location Location, name string) ([]byte, error) {
 	contents, err := location.readFile(ctx, name, maxChunkBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
+		return nil, fmt.Errorf("%w: %s is missing or empty", ErrDamaged, name)
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s from %v: %w", name, location, err)
 	}

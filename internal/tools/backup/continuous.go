@@ -1,20 +1,14 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/base/retry"
 	"github.com/readset/readset/internal/cluster/changelog"
@@ -34,6 +28,9 @@ const (
 
 // maintenanceInterval is how often the archive is listed, to learn whether a full backup or a removal is due.
 const maintenanceInterval = 10 * time.Minute
+
+// holdMargin lets a run continue from an earlier segment than another run of the same archive has written, and check its last mark.
+const holdMargin = 2 * time.Minute
 
 // ContinuousOptions configures RunContinuous. Logger is required.
 type ContinuousOptions struct {
@@ -60,6 +57,14 @@ type continuousBackup struct {
 	// completeTime is a time at which the end of the log was current.
 	completeTime atomic.Pointer[time.Time]
 	isRestorable atomic.Bool
+	identity     archiveIdentity // constant once the tasks run
+
+	mutex    sync.Mutex
+	lastMark kv.Timestamp // the highest that a file of the archive is known to end at, or 0
+
+	// observedFull is the newest full backup, and observationTime when the task of the full backups first listed it.
+	observedFull    kv.Timestamp
+	observationTime time.Time
 }
 
 // RunContinuous writes a cluster's commits to an archive until ctx ends, with a full backup from time to time. It continues
@@ -70,10 +75,13 @@ func RunContinuous(ctx context.Context, client *kvclient.Client, location Locati
 	if err := checkVariablesKey(options.VariablesKey); err != nil {
 		return err
 	}
-	if err := b.claimLocation(ctx); err != nil {
+	if err := b.checkHistoryIsExact(ctx); err != nil {
 		return err
 	}
-	log := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: xxh3.HashString(location.String())}}
+	if err := b.openArchive(ctx); err != nil {
+		return err
+	}
+	log := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: b.identity.HoldID, Margin: holdMargin}}
 	if err := log.resume(ctx); err != nil {
 		return err
 	}
@@ -112,7 +120,9 @@ func (b *continuousBackup) repeatStep(ctx context.Context, activity string, inte
 // checkHistoryIsExact keeps a log from having times that cannot be restored exactly. After an upgrade or the restore of an
 // earlier release's backup, it waits for a server to record the time from which they can.
 func (b *continuousBackup) checkHistoryIsExact(ctx context.Context) error {
-	isUnavailable := func(err error) bool { return function.ToError(err).Code == errorcode.Unavailable }
+	isUnavailable := func(err error) bool {
+		return errors.Is(err, kv.ErrUnavailable) || function.ToError(err).Code == errorcode.Unavailable
+	}
 	return retry.Policy{Timeout: b.getTimeout(), IsTransient: isUnavailable}.Run(ctx, func() error {
 		stamp, err := b.client.GetFreshStamp(b.getTimeout())
 		if err == nil {
@@ -120,67 +130,6 @@ func (b *continuousBackup) checkHistoryIsExact(ctx context.Context) error {
 		}
 		return err
 	})
-}
-
-// claimLocation refuses a location that holds anything but an archive of this cluster. The log of a restored cluster would
-// otherwise continue the log of its original.
-func (b *continuousBackup) claimLocation(ctx context.Context) error {
-	status, err := b.client.GetStatus(b.getTimeout())
-	if err != nil {
-		return err
-	}
-	if err := b.checkHistoryIsExact(ctx); err != nil {
-		return err
-	}
-	switch _, err := b.location.readFile(ctx, manifestName, maxManifestBytes); {
-	case err == nil:
-		return fmt.Errorf("%v holds a single backup; choose a new location", b.location)
-	case !errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%v: %w", b.location, err)
-	}
-	marker := fmt.Appendf(nil, "{\"clusterId\":\"%016x\"}\n", status.Info.ClusterId)
-	if err := b.location.createFile(ctx, archiveMarkerName, marker); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	existing, err := b.location.readFile(ctx, archiveMarkerName, maxManifestBytes)
-	switch {
-	case err != nil || bytes.Equal(existing, marker):
-		return err
-	case len(existing) == 0: // its creation was interrupted
-		return cmp.Or(b.location.removeFile(ctx, archiveMarkerName), b.location.createFile(ctx, archiveMarkerName, marker))
-	}
-	return fmt.Errorf("%v holds the continuous backup of another cluster; choose a new location", b.location)
-}
-
-// maintainArchive takes a full backup if the newest is old or the log does not continue it, and removes what is beyond Retention.
-func (b *continuousBackup) maintainArchive(ctx context.Context) error {
-	logStart, logEnd := b.logStart.Load(), b.logEnd.Load() // the listing may miss later segments
-	stamp, err := b.client.GetFreshStamp(b.getTimeout())
-	if err != nil {
-		return err
-	}
-	files, err := listArchive(ctx, b.location)
-	if err != nil {
-		return err
-	}
-	full := files.findFull(stamp.Timestamp)
-	_, end, _ := files.findChain(full, logEnd)
-	b.isRestorable.Store(full != 0 && end >= logEnd)
-	if !b.isRestorable.Load() || full <= kv.SubtractDuration(stamp.Timestamp, b.FullInterval) {
-		c := &creation{Options: b.Options, client: b.client, location: getFullLocation(b.location, stamp.Timestamp), stamp: stamp, id: rand.Uint64()}
-		manifest, err := c.copyDatabase(ctx)
-		if err != nil {
-			return err
-		}
-		b.isRestorable.Store(b.logStart.Load() == logStart)
-		b.Logger.Info("a full backup has finished", "timestamp", stamp.Timestamp, "omitted_variables", manifest.ListOmittedVariables(b.VariablesKey))
-	}
-	for _, name := range files.listExpiredFiles(kv.SubtractDuration(stamp.Timestamp, b.Retention)) {
-		if err := b.location.removeFile(ctx, name); err != nil {
-			return fmt.Errorf("remove %s from %v: %w", name, b.location, err)
-		}
-	}
-	return nil
 }
 
 func (b *continuousBackup) registerMetrics() {

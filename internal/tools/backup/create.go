@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/variablestore"
 )
 
@@ -29,6 +30,9 @@ type creation struct {
 	id          uint64 // in the names of the chunks
 	plan        *plan  // nil until the key space is divided
 	isResumable bool   // so a failure keeps its versions for a while
+	// These are set only for the full backup of an archive. checkHistory precedes its manifest.
+	identity     archiveIdentity
+	checkHistory func() error
 }
 
 // Create writes a backup of a running cluster to a location that holds none. It contains every
@@ -75,7 +79,7 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	}
 	defer func() { stopProtection(c.isResumable && c.plan != nil && err != nil) }()
 
-	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion}
+	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion, archiveIdentity: c.identity}
 	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
 	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
 	c.scaleConcurrency(status, backupRangesPerStore)
@@ -109,6 +113,11 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	if err := c.addVariables(ctx, manifest); err != nil {
 		return nil, err
 	}
+	if c.checkHistory != nil {
+		if err := c.checkHistory(); err != nil {
+			return nil, err
+		}
+	}
 	contents, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, err
@@ -126,15 +135,20 @@ func (c *creation) newOccupiedError() error {
 }
 
 func (c *creation) checkLocationIsFree(ctx context.Context) error {
-	for _, name := range []string{manifestName, archiveMarkerName} {
-		_, err := c.location.readFile(ctx, name, maxManifestBytes)
-		if err == nil {
-			return c.newOccupiedError()
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%v: %w", c.location, err)
-		}
+	switch _, err := c.location.readFile(ctx, manifestName, maxManifestBytes); {
+	case err == nil:
+		return c.newOccupiedError()
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%v: %w", c.location, err)
 	}
-	return nil
+	files, err := listArchive(ctx, c.location)
+	if err != nil {
+		return err
+	}
+	if !files.isEmpty() {
+		return c.newOccupiedError()
+	}
+	return c.location.removeEmptyFile(manifestName)
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only
@@ -190,8 +204,8 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 			return nil, fmt.Errorf("read at timestamp %d: %w", c.stamp.Timestamp, err)
 		}
 		for _, pair := range results[0].Pairs {
-			if variablestore.Span.Contains(pair.Key) {
-				continue // see addVariables
+			if variablestore.Span.Contains(pair.Key) || keyspace.ClusterState.Contains(pair.Key) {
+				continue // addVariables copies the former
 			}
 			if err := writer.addPair(ctx, pair); err != nil {
 				return nil, err

@@ -46,8 +46,17 @@ type Manifest struct {
 	Variables    *Variables `json:"variables,omitempty"` // nil if there are none
 	// MinClusterVersion is the cluster version that the contents need, or 0.
 	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
+	archiveIdentity
 	// LogSegmentCount is set by Verify and Restore, if so many segments of a continuous backup lead from Chunks to Timestamp.
 	LogSegmentCount int `json:"-"`
+}
+
+// archiveIdentity is in each full backup and segment of a continuous backup, except in those of release 7038974d. A file
+// that has it ends at a mark; see history.go.
+type archiveIdentity struct {
+	ClusterID uint64 `json:"clusterId,omitempty"`
+	// HoldID is the id of the changelog.Hold of the archive. It is drawn at random, and passed on from file to file.
+	HoldID uint64 `json:"holdId,omitempty"`
 }
 
 // Chunk describes one file of pairs.
@@ -115,10 +124,19 @@ func decodeRecord(name string, contents []byte, record any) error {
 	return nil
 }
 
+// missingManifestError is an ErrDamaged, since a full backup that was listed can lose its manifest.
+type missingManifestError struct{ location Location }
+
+func (e missingManifestError) Error() string {
+	return fmt.Sprintf("%v has no %s, or an empty one: it is not a backup, or the backup did not finish", e.location, manifestName)
+}
+
+func (missingManifestError) Unwrap() error { return ErrDamaged }
+
 func readManifest(ctx context.Context, location Location) (*Manifest, error) {
 	contents, err := location.readFile(ctx, manifestName, maxManifestBytes)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(contents) == 0 {
-		return nil, fmt.Errorf("%v has no %s, or an empty one: it is not a backup, or the backup did not finish", location, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, missingManifestError{location}
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
 	}

@@ -21,12 +21,14 @@ type Location interface {
 	fmt.Stringer
 	// createFile returns once the whole file is durable. It fails with fs.ErrExist instead of replacing another.
 	createFile(ctx context.Context, name string, contents []byte) error
-	// readFile returns fs.ErrNotExist for a missing file, and ErrDamaged for a file of more than maxBytes.
+	// readFile returns fs.ErrNotExist for a missing or empty file, and ErrDamaged for a file of more than maxBytes.
 	readFile(ctx context.Context, name string, maxBytes int64) ([]byte, error)
 	// listFiles returns the names of the files that are not empty. An empty file is one whose creation has not ended.
 	listFiles(ctx context.Context) ([]string, error)
 	// removeFile accepts a missing file.
 	removeFile(ctx context.Context, name string) error
+	// removeEmptyFile frees the name of a file whose creation was interrupted, and leaves any other file.
+	removeEmptyFile(name string) error
 }
 
 // prefixedLocation is the files of another Location whose names start with prefix. It lists none by itself.
@@ -49,6 +51,10 @@ func (p prefixedLocation) removeFile(ctx context.Context, name string) error {
 	return p.Location.removeFile(ctx, p.prefix+name)
 }
 
+func (p prefixedLocation) removeEmptyFile(name string) error {
+	return p.Location.removeEmptyFile(p.prefix + name)
+}
+
 // ParseLocation accepts a directory, or s3://BUCKET/PREFIX.
 func ParseLocation(text string, options S3Options) (Location, error) {
 	scheme, rest, hasScheme := strings.Cut(text, "://")
@@ -68,6 +74,9 @@ func readAndClose(file io.ReadCloser, name string, maxBytes int64) ([]byte, erro
 	contents, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
 	if int64(len(contents)) > maxBytes {
 		return nil, fmt.Errorf("%w: %s has more than %d bytes", ErrDamaged, name, maxBytes)
+	}
+	if err == nil && len(contents) == 0 {
+		return nil, fs.ErrNotExist
 	}
 	return contents, err
 }
@@ -119,6 +128,18 @@ func (d directory) listFiles(context.Context) (names []string, _ error) {
 
 func (d directory) removeFile(_ context.Context, name string) error {
 	err := os.Remove(filepath.Join(string(d), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d directory) removeEmptyFile(name string) error {
+	filePath := filepath.Join(string(d), name)
+	info, err := os.Stat(filePath)
+	if err == nil && info.Size() == 0 {
+		err = os.Remove(filePath)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

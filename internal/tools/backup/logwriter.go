@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/variablestore"
 )
 
@@ -58,11 +59,11 @@ func (w *logWriter) restartLog(ctx context.Context, end kv.Timestamp) error {
 	}
 	full := files.findFull(math.MaxInt64)
 	if full <= end {
-		return w.startLog()
+		return w.startLog(ctx)
 	}
 	manifest, err := readManifest(ctx, getFullLocation(w.location, full))
 	if errors.Is(err, ErrDamaged) {
-		return w.startLog()
+		return w.startLog(ctx)
 	} else if err != nil {
 		return err
 	}
@@ -72,14 +73,11 @@ func (w *logWriter) restartLog(ctx context.Context, end kv.Timestamp) error {
 	return nil
 }
 
-// startLog starts a log at a fresh stamp. A full backup follows.
-func (w *logWriter) startLog() error {
-	stamp, err := w.client.GetFreshStamp(w.getTimeout())
+// startLog starts a log at a new mark. A full backup follows.
+func (w *logWriter) startLog(ctx context.Context) error {
+	stamp, err := w.commitMark(ctx)
 	if err != nil {
 		return err
-	}
-	if stamp.CatalogVersion&kv.RestoringFlag != 0 {
-		return errRestoring
 	}
 	w.end, w.lastName = stamp, ""
 	w.logEnd.Store(stamp.Timestamp)
@@ -92,15 +90,25 @@ func (w *logWriter) startLog() error {
 	return nil
 }
 
-// writeSegment extends the log up to a fresh stamp.
+// writeSegment extends the log up to a new mark.
 func (w *logWriter) writeSegment(ctx context.Context) error {
 	startTime := time.Now()
-	to, err := w.client.GetFreshStamp(w.getTimeout())
+	to, err := w.commitMark(ctx)
 	if err != nil {
 		return err
 	}
 	if to.Timestamp <= w.end.Timestamp {
-		return fmt.Errorf("the log ends at %d, and the cluster is only at %d: it may run on older copies of its disks; choose a new location", w.end.Timestamp, to.Timestamp)
+		return fmt.Errorf("the log ends at %d, and the cluster is only at %d: %w", w.end.Timestamp, to.Timestamp, errOtherHistory)
+	}
+	if w.end.CatalogVersion == 0 { // only such a cluster accepts a restore, whose writes are no history
+		restored, err := keyspace.ReadRestoreRecord(w.client, to, w.getTimeout())
+		if err != nil {
+			return err
+		}
+		if restored.EndTimestamp > w.end.Timestamp {
+			w.Logger.Info("a backup has been restored into the cluster, so a new log starts with a full backup")
+			return w.startLog(ctx)
+		}
 	}
 	if endTime := startTime.Add(-time.Duration(to.Timestamp-w.end.Timestamp) * time.Microsecond); startTime.Sub(endTime) > 2*maxIdleSegmentLength {
 		w.completeTime.Store(&endTime) // as after a restart
@@ -121,7 +129,7 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 
 func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 	segment := segmentRange{w.end.Timestamp, to.Timestamp}
-	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, CatalogVersion: to.CatalogVersion}
+	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, archiveIdentity: w.identity, CatalogVersion: to.CatalogVersion}
 	writer := chunkWriter{location: w.location, namePrefix: fmt.Sprintf("%s-%016x", segment.getPrefix(), rand.Uint64()), addBytes: func(int64) {}}
 	scan, isIdle := changelog.NewScan(w.client, []kv.Span{kv.KeySpace}, segment.from, segment.to), to.CatalogVersion == w.end.CatalogVersion
 	for !scan.IsDone() {
@@ -133,6 +141,9 @@ func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 			return err
 		}
 		for _, version := range versions {
+			if keyspace.ClusterState.Contains(version.Key) {
+				continue
+			}
 			isIdle = false
 			if variablestore.Span.Contains(version.Key) { // a secret
 				header.VariablesTimestamp = min(cmp.Or(header.VariablesTimestamp, version.Timestamp), version.Timestamp)
@@ -146,6 +157,9 @@ func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 	}
 	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, scan.MaxRequestMillis, w.client.GetClusterVersion()
 	if err := w.describeCatalog(ctx, header, to); err != nil {
+		return err
+	}
+	if err := w.extendHistory(ctx, to.Timestamp); err != nil {
 		return err
 	}
 	var tail []byte

@@ -10,6 +10,7 @@ import (
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/keyspace"
 )
 
 // restorePoint is what a restore writes: a full backup, and then the versions of some segments.
@@ -26,102 +27,154 @@ type restorePoint struct {
 	maxRequestMillis uint64
 }
 
-// findRestorePoint returns the state at o.Time, or else the newest state. It verifies the segments, but not the full backup.
-func (o Options) findRestorePoint(ctx context.Context, location Location) (*restorePoint, error) {
-	var timestamp kv.Timestamp
-	_, err := location.readFile(ctx, archiveMarkerName, maxManifestBytes)
-	isArchive := err == nil
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s from %v: %w", archiveMarkerName, location, err)
+// findArchive returns the files of a continuous backup, or nil if location holds none. A single backup is not listed, so its
+// restore needs no permission for that.
+func findArchive(ctx context.Context, location Location) (*archive, error) {
+	switch _, err := location.readFile(ctx, manifestName, maxManifestBytes); {
+	case err == nil:
+		return nil, nil //nolint:nilnil // as specified
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
 	}
-	if o.Time != "" {
-		if timestamp, err = kv.ParseTime(o.Time, kv.Timestamp(host.GetWallClock().UnixMicro())); err != nil {
-			return nil, err
-		}
+	files, err := listArchive(ctx, location)
+	if err != nil || files.isEmpty() {
+		return nil, err
 	}
-	if isArchive {
-		return o.findPointInArchive(ctx, location, timestamp)
-	}
-	manifest, err := readManifest(ctx, location)
-	if err == nil && timestamp != 0 && timestamp != manifest.Timestamp {
-		err = fmt.Errorf("%v is not a continuous backup, and holds only the state at %s", location, kv.FormatTime(manifest.Timestamp))
-	}
-	return &restorePoint{Manifest: manifest, full: location}, err
+	return files, nil
 }
 
-// findPointInArchive takes a timestamp of 0 for the newest.
-func (o Options) findPointInArchive(ctx context.Context, location Location, timestamp kv.Timestamp) (*restorePoint, error) {
-	files, err := listArchive(ctx, location)
+// findRestorePoint returns the state at o.Time, or else the newest state. It verifies the segments, but not the full backup.
+// In an archive, it starts from the full backup at preferredFull if that can reach the time.
+func (o Options) findRestorePoint(ctx context.Context, location Location, preferredFull kv.Timestamp) (*restorePoint, error) {
+	var timestamp kv.Timestamp
+	files, err := findArchive(ctx, location)
+	if err == nil && o.Time != "" {
+		timestamp, err = kv.ParseTime(o.Time, kv.Timestamp(host.GetWallClock().UnixMicro()))
+	}
 	if err != nil {
 		return nil, err
+	}
+	if files == nil {
+		return readSinglePoint(ctx, location, timestamp)
 	}
 	if len(files.fullTimestamps) == 0 {
 		return nil, fmt.Errorf("%v has no finished full backup, so no time can be restored", location)
 	}
-	timestamp = cmp.Or(timestamp, max(files.findLastSegment().to, slices.Max(files.fullTimestamps)))
-	point := &restorePoint{fullTimestamp: files.findFull(timestamp), archive: location}
-	if point.fullTimestamp == 0 {
+	timestamp = cmp.Or(timestamp, files.getNewestTime())
+	full := files.findFull(timestamp)
+	if full == 0 {
 		return nil, fmt.Errorf("%s precedes the oldest full backup; the first time that can be restored is %s", kv.FormatTime(timestamp), kv.FormatTime(files.fullTimestamps[0]))
 	}
-	point.full = getFullLocation(location, point.fullTimestamp)
+	if preferredFull < full && slices.Contains(files.fullTimestamps, preferredFull) {
+		full = preferredFull
+	}
+	point, err := o.followLog(ctx, location, files, full, timestamp)
+	if err != nil {
+		return nil, err
+	}
+	return point, nil
+}
+
+// readSinglePoint takes a timestamp of 0 for that of the backup.
+func readSinglePoint(ctx context.Context, location Location, timestamp kv.Timestamp) (*restorePoint, error) {
+	manifest, err := readManifest(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	if timestamp != 0 && timestamp != manifest.Timestamp {
+		return nil, fmt.Errorf("%v is not a continuous backup, and holds only the state at %s", location, kv.FormatTime(manifest.Timestamp))
+	}
+	return &restorePoint{Manifest: manifest, full: location, fullTimestamp: manifest.Timestamp}, nil
+}
+
+// followLog returns the state at timestamp, starting from the full backup at full. If the log does not reach it, the error says why,
+// and the point, unless it is nil, is the last state before it.
+func (o Options) followLog(ctx context.Context, location Location, files *archive, full, timestamp kv.Timestamp) (*restorePoint, error) {
+	point := &restorePoint{full: getFullLocation(location, full), fullTimestamp: full, archive: location}
+	var err error
 	if point.Manifest, err = readManifest(ctx, point.full); err != nil {
 		return nil, fmt.Errorf("%v: %w", point.full, err)
 	}
-	chain, end, next := files.findChain(point.fullTimestamp, timestamp)
-	if err := o.verifySegments(ctx, point, chain); err != nil {
+	chain, end, next := files.findChain(full, timestamp)
+	problem, err := o.verifySegments(ctx, point, chain, timestamp)
+	if err != nil {
 		return nil, err
 	}
-	if end < timestamp {
-		return nil, fmt.Errorf("%w; the last time before %s that can be restored is %s", describeGap(ctx, location, next), kv.FormatTime(timestamp), kv.FormatTime(end))
+	if problem == nil && end < timestamp {
+		problem = describeGap(ctx, location, next)
 	}
-	point.advanceManifest(timestamp)
-	return point, nil
+	if problem == nil {
+		point.advanceManifest(timestamp)
+		return point, nil
+	}
+	if end = full; len(point.segments) > 0 {
+		end = point.segments[len(point.segments)-1].To
+	}
+	point.advanceManifest(end)
+	return point, fmt.Errorf("%w; the last time before %s that can be restored is %s", problem, kv.FormatTime(timestamp), kv.FormatTime(end))
 }
+
+// errLogInterrupted is the error of a time that the log has never covered.
+var errLogInterrupted = errors.New("the log is interrupted")
 
 // describeGap explains why the log does not reach next, which is the zero value at the end of the log.
 func describeGap(ctx context.Context, location Location, next segmentRange) error {
 	if next.to == 0 {
-		return errors.New("the log ends earlier")
+		return fmt.Errorf("%w, and ends earlier", errLogInterrupted)
 	}
 	header, _, err := readSegment(ctx, location, next)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: the segment before %s is missing", ErrDamaged, next.getName())
 	case header.PreviousName == "":
-		return fmt.Errorf("the backup was interrupted for too long, and a new log starts with %s", next.getName())
+		return fmt.Errorf("%w: the backup was interrupted for too long or by a restore, and a new log starts with %s", errLogInterrupted, next.getName())
 	}
 	return fmt.Errorf("%w: %s is missing", ErrDamaged, header.PreviousName)
 }
 
-// verifySegments sets point.segments. Of several damaged segments, it reports the first.
-func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain []segmentRange) error {
+// verifySegments sets point.segments to those of chain that precede the first problem on the way to timestamp.
+func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain []segmentRange, timestamp kv.Timestamp) (problem, _ error) {
 	point.segments = make([]*segmentHeader, len(chain))
-	damages := make([]error, len(chain))
+	problems := make([]error, len(chain))
 	if err := o.runPhase(ctx, "verifying the log", len(chain), func(ctx context.Context, index int, addBytes func(int64)) error {
-		header, _, err := readSegment(ctx, point.archive, chain[index])
+		header, pairs, err := readSegment(ctx, point.archive, chain[index])
+		restoreTime := findRestoreTime(pairs)
 		for chunkIndex := 0; err == nil && chunkIndex < len(header.Chunks); chunkIndex++ {
-			_, err = readChunk(ctx, point.archive, header.Chunks[chunkIndex])
+			pairs, err = readChunk(ctx, point.archive, header.Chunks[chunkIndex])
+			restoreTime = max(restoreTime, findRestoreTime(pairs))
 			addBytes(header.Chunks[chunkIndex].DataBytes)
 		}
 		if errors.Is(err, ErrDamaged) {
-			damages[index] = err
+			problems[index] = err
 			return nil
+		}
+		if restoreTime > timestamp {
+			problems[index] = fmt.Errorf("%w: the cluster was itself being restored until %s", errLogInterrupted, kv.FormatTime(restoreTime))
 		}
 		if point.segments[index] = header; err == nil {
 			addBytes(header.Tail.DataBytes)
 		}
 		return err
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	end := point.fullTimestamp
-	for index, damage := range damages {
-		if damage != nil {
-			return fmt.Errorf("%w; the last time before it that can be restored is %s", damage, kv.FormatTime(end))
+	for index, problem := range problems {
+		if problem != nil {
+			point.segments = point.segments[:index]
+			return problem, nil
 		}
-		end = chain[index].to
 	}
-	return nil
+	return nil, nil
+}
+
+// findRestoreTime returns the end of a restore whose writes are among the versions of a segment, or 0. Only the logs of release 7038974d
+// continue across a restore.
+func findRestoreTime(versions []kv.Pair) kv.Timestamp {
+	index := slices.IndexFunc(versions, func(pair kv.Pair) bool { return keyspace.LastRestore.Contains(pair.Key) })
+	if index < 0 {
+		return 0
+	}
+	return decodeVersion(versions[index]).Timestamp
 }
 
 // advanceManifest makes p.Manifest describe the state at timestamp.

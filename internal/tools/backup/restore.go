@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -31,36 +30,6 @@ const (
 
 var errNotEmpty = errors.New("the cluster is not empty: restore into a new cluster, before any server starts")
 
-// Verify reads all files that Restore would read, and returns an error unless they are complete and unchanged.
-func Verify(ctx context.Context, location Location, options Options) (*Manifest, error) {
-	point, err := options.findRestorePoint(ctx, location)
-	if err != nil {
-		return nil, err
-	}
-	return point.Manifest, options.verifyFull(ctx, point)
-}
-
-func (o Options) verifyFull(ctx context.Context, point *restorePoint) error {
-	if _, err := point.Variables.decrypt(o.VariablesKey); err != nil {
-		return err
-	}
-	chunks := slices.Concat(point.Chunks, point.RequestChunks)
-	verified := make([]verifiedChunk, len(chunks))
-	err := o.runPhase(ctx, "verifying chunks", len(chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
-		pairs, err := readChunk(ctx, point.full, chunks[index])
-		if err == nil && len(pairs) > 0 {
-			verified[index] = verifiedChunk{chunks[index], bytes.Clone(pairs[0].Key), bytes.Clone(pairs[len(pairs)-1].Key)}
-			addBytes(chunks[index].DataBytes)
-		}
-		return err
-	})
-	point.verifiedChunks = slices.DeleteFunc(verified[:len(point.Chunks)], func(chunk verifiedChunk) bool { return chunk.PairCount == 0 })
-	if point.archive != nil && errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("%v: %w; move its %s away to restore from the full backup before it, if there is one", point.full, err, manifestName)
-	}
-	return err
-}
-
 // restoration is one run of Restore.
 type restoration struct {
 	Options
@@ -82,20 +51,26 @@ const (
 // Restore verifies a backup, and then writes it to an empty cluster of any size, whose timestamps
 // continue above the backup's. After an interruption, call it again with the same backup.
 func Restore(ctx context.Context, client *kvclient.Client, location Location, options Options) (*Manifest, error) {
-	point, err := options.findRestorePoint(ctx, location)
-	if err != nil {
-		return nil, err
-	}
-	manifest := point.Manifest
-	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp, overwrites: len(point.segments) > 0}
+	r := &restoration{Options: options, client: client}
 	start, err := client.GetFreshStamp(r.getTimeout())
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkClusterIsEmpty(manifest, start); err != nil {
+	var begun restoreSource
+	if start.CatalogVersion&kv.RestoringFlag != 0 {
+		if begun, err = r.readSource(start, r.getTimeout()); err != nil {
+			return nil, err
+		}
+	}
+	point, err := options.findRestorePoint(ctx, location, begun.FullTimestamp)
+	if err != nil {
 		return nil, err
 	}
-	r.isResumed = start.CatalogVersion != 0
+	manifest, source := point.Manifest, r.describeSource(point)
+	r.version, r.overwrites, r.isResumed = kv.RestoringFlag|manifest.Timestamp, len(point.segments) > 0, start.CatalogVersion != 0
+	if err := r.checkClusterIsEmpty(point, start, begun); err != nil {
+		return nil, err
+	}
 	if r.overwrites || start.CatalogVersion&runMask != 0 {
 		r.version |= (start.CatalogVersion + 1<<runShift) & runMask
 	}
@@ -113,31 +88,39 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	} else if err != nil {
 		return nil, err
 	}
+	if err := r.claimCluster(ctx, source); err != nil {
+		return nil, err
+	}
 	if err := r.writeBackup(ctx, point); err != nil {
 		return nil, fmt.Errorf("the restore is unfinished; run it again: %w", err)
 	}
 	return manifest, nil
 }
 
-// checkClusterIsEmpty also accepts an unfinished restore of the same backup.
-func (r *restoration) checkClusterIsEmpty(manifest *Manifest, stamp kv.Stamp) error {
+// checkClusterIsEmpty also accepts an unfinished restore of the same state, whose stored source is begun.
+func (r *restoration) checkClusterIsEmpty(point *restorePoint, stamp kv.Stamp, begun restoreSource) error {
+	errHasData := errNotEmpty
 	switch {
-	case stamp.CatalogVersion&^runMask == r.version:
+	case stamp.CatalogVersion&^runMask == r.version && begun != restoreSource{}:
+		return begun.checkEqual(r.describeSource(point))
+	case stamp.CatalogVersion&^runMask == r.version && point.archive == nil: // the timestamp of a single backup identifies it
 		return nil
+	case stamp.CatalogVersion&^runMask == r.version:
+		errHasData = errors.New("an earlier release began the restore in this cluster, and did not record its full backup; restore into a new cluster")
 	case stamp.CatalogVersion&kv.RestoringFlag != 0:
 		return fmt.Errorf("the cluster holds an unfinished restore of another backup, or to another time: timestamp %d", stamp.CatalogVersion%(1<<runShift))
-	case stamp.CatalogVersion != 0 && stamp.CatalogVersion == manifest.CatalogVersion: // the last step of a restore sets it
+	case stamp.CatalogVersion != 0 && stamp.CatalogVersion == point.CatalogVersion: // the last step of a restore sets it
 		return fmt.Errorf("%w; if this backup was being restored into it, that restore has finished", errNotEmpty)
 	case stamp.CatalogVersion != 0:
 		return errNotEmpty
 	}
 	for span := kv.KeySpace; span.Start != nil; {
-		results, err := r.client.Read(stamp, []kv.ReadRange{{Span: span, Limit: 1}}, r.getTimeout())
+		results, err := r.client.Read(stamp, []kv.ReadRange{{Span: span, Limit: 1, IncludesExpired: true}}, r.getTimeout())
 		if err != nil {
 			return err
 		}
-		if len(results[0].Pairs) > 0 {
-			return errNotEmpty
+		if len(results[0].Pairs) > 0 && !keyspace.ClusterState.Contains(results[0].Pairs[0].Key) {
+			return errHasData
 		}
 		span.Start = results[0].ResumeKey
 	}
@@ -214,19 +197,23 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 	return r.finish(ctx, manifest)
 }
 
-// finish records the restore, keeps the restored rows that have expired since the backup, and lets servers use the cluster.
+// finish records the restore, pauses scheduled actions, keeps the restored state readable, and lets servers use the cluster.
 func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 	end, err := r.client.GetFreshStamp(r.getTimeout())
 	if err != nil {
 		return err
 	}
 	if manifest.HasLifetimes {
-		pause := &wire.SnapshotProtection{Id: rand.Uint64(), Timestamp: manifest.Timestamp, Expiry: end.Timestamp + kv.Timestamp(cmp.Or(r.RemovalPause, DefaultRemovalPause).Microseconds())}
-		if err := errors.Join(r.client.GuardClock(r.getTimeout()), r.client.SetSnapshotProtection(pause, r.getTimeout())); err != nil {
+		if err := r.client.GuardClock(r.getTimeout()); err != nil {
 			return err
 		}
 	}
-	if err := r.writePairs(ctx, []kv.Pair{keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}.ToPair()}); err != nil {
+	pause := &wire.SnapshotProtection{Id: rand.Uint64(), Timestamp: manifest.Timestamp, Expiry: end.Timestamp + kv.Timestamp(cmp.Or(r.RemovalPause, DefaultRemovalPause).Microseconds())}
+	if err := r.client.SetSnapshotProtection(pause, r.getTimeout()); err != nil {
+		return err
+	}
+	record := keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}
+	if err := r.writePairs(ctx, []kv.Pair{{Key: keyspace.PausedActionsKey, Value: []byte{1}}, record.ToPair()}); err != nil {
 		return err
 	}
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())

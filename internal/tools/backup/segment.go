@@ -28,6 +28,7 @@ type segmentHeader struct {
 	Chunks       []Chunk `json:"chunks,omitempty"`
 	Tail         Chunk   `json:"tail"` // follows Chunks
 
+	archiveIdentity
 	CatalogVersion uint64 `json:"catalogVersion"` // at To
 	// Activations are the result of catalog.ListActivations.
 	Activations []activation `json:"activations,omitempty"`

@@ -35,7 +35,7 @@ type Options struct {
 	Timeout time.Duration
 	// AllowsRepeatedRequests lets Restore accept a backup after which a retried mutation could run twice.
 	AllowsRepeatedRequests bool
-	// RemovalPause is how long after Restore storage keeps the rows that have expired since the backup, and all old versions.
+	// RemovalPause is how long after Restore storage keeps the restored state, with the rows that have expired since the backup.
 	RemovalPause time.Duration
 	// VariablesKey encrypts and decrypts the values of variables. If it is empty, they are neither copied nor restored.
 	VariablesKey string

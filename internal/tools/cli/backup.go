@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/tools/backup"
 )
 
@@ -53,7 +55,7 @@ func newRestoreCommand() *cobra.Command {
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
 	allowsRepeatedRequests := command.Flags().Bool("allow-repeated-requests", false, "restore although the retry of a mutation from a client whose clock is ahead could run twice")
 	timeText := command.Flags().String("at", "", "of a continuous backup, the time to restore: a timestamp, RFC 3339, or a duration such as -20m (default: the newest)")
-	removalPause := command.Flags().Duration("removal-pause", backup.DefaultRemovalPause, "how long export --at can still read the restored rows that have expired since the backup")
+	removalPause := command.Flags().Duration("removal-pause", backup.DefaultRemovalPause, "how long export --at can still read the restored state, with the rows that have expired since the backup")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
 		if *removalPause <= 0 {
 			return fmt.Errorf("--removal-pause must be positive, got %v", *removalPause)
@@ -62,24 +64,32 @@ func newRestoreCommand() *cobra.Command {
 			return errors.New("--at is empty; omit it to restore the newest time")
 		}
 		if *isVerifyOnly {
-			manifest, err := backup.Verify(command.Context(), location, options)
+			manifest, ranges, err := backup.Verify(command.Context(), location, options)
 			if err == nil {
 				session.printLine("The backup is intact: %s.", describeBackup(manifest))
+			}
+			for _, times := range ranges {
+				session.printLine("The times from %s to %s can be restored.", kv.FormatTime(times.First), kv.FormatTime(times.Last))
 			}
 			return err
 		}
 		options.AllowsRepeatedRequests, options.RemovalPause = *allowsRepeatedRequests, *removalPause
 		manifest, err := backup.Restore(command.Context(), session.Client, location, options)
-		if err == nil {
-			session.printLine("Restored %s.", describeBackup(manifest))
-			if names := manifest.ListOmittedVariables(options.VariablesKey); names != nil {
-				session.printLine("Set these variables again with `readset env set`: %s", strings.Join(names, " "))
-			}
+		if err != nil {
+			return err
 		}
-		if err == nil && manifest.HasLifetimes {
+		session.printLine("Restored %s.", describeBackup(manifest))
+		if names := manifest.ListOmittedVariables(options.VariablesKey); names != nil {
+			session.printLine("Set these variables again with `readset env set`: %s", strings.Join(names, " "))
+		}
+		if manifest.HasLifetimes {
 			session.printLine("Rows that have expired since then are hidden. For the next %v, `readset export --at %d` includes them.", *removalPause, manifest.Timestamp)
 		}
-		return err
+		if catalog.HasUnfinishedDeploy(session.Client) {
+			session.printLine("A deploy was in progress at that time. It is canceled; deploy again if you want it.")
+		}
+		session.printLine("Scheduled actions are paused. Unless this cluster is a copy for tests, start a server and run `readset job resume`.")
+		return nil
 	})
 }
 

@@ -24,13 +24,14 @@ func newChangesCommand() *cobra.Command {
 		flags      targetFlags
 		tableNames []string
 		from       string
+		cluster    string
 	)
 	command := &cobra.Command{
 		Use:   "changes",
 		Short: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted",
 		Long: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted.\n\n" +
-			"To resume, pass the \"timestamp\" or \"resolved\" of the last line that you have processed as --from.",
-		Example: "  readset changes --table loads\n  readset changes --from 1893456000000000",
+			"To resume, pass the \"timestamp\" or \"resolved\" of the last line that you have processed as --from, and its \"cluster\" as --cluster.",
+		Example: "  readset changes --table loads\n  readset changes --from 1893456000000000 --cluster 5f0c9a7d31e2b846",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			target, err := flags.resolve()
@@ -40,9 +41,12 @@ func newChangesCommand() *cobra.Command {
 			if command.Flags().Changed("from") && from == "" {
 				return errors.New("--from is empty; omit it to start now")
 			}
+			if cluster != "" && from == "" {
+				return errors.New("--cluster needs --from")
+			}
 			target.idleTimeout = transferIdleTimeout
 			follower := changeFollower{
-				target: target, parameters: url.Values{"table": tableNames, "from": {from}}, output: cancelableWriter{command.Context(), command.OutOrStdout()},
+				target: target, parameters: url.Values{"table": tableNames, "from": {from}, "cluster": {cluster}}, output: cancelableWriter{command.Context(), command.OutOrStdout()},
 				onRetry: func(err error) { command.PrintErrln("reconnecting:", err) },
 			}
 			if err = follower.follow(command.Context()); command.Context().Err() != nil {
@@ -54,6 +58,7 @@ func newChangesCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringSliceVar(&tableNames, "table", nil, "tables to follow (default: all)")
 	command.Flags().StringVar(&from, "from", "", "print the transactions after this time: a timestamp, RFC 3339, or a duration such as -2m (default: now)")
+	command.Flags().StringVar(&cluster, "cluster", "", "the \"cluster\" of the line that had --from; any other cluster refuses the position")
 	return command
 }
 
@@ -112,5 +117,7 @@ func (f *changeFollower) copyResponse(ctx context.Context) error {
 			return f.outputErr
 		}
 		f.parameters.Set("from", strconv.FormatUint(max(line.Timestamp, line.Resolved), 10))
+		f.parameters.Set("cluster", line.Cluster)
+		f.parameters.Set(bulk.ResumedParameter, "true")
 	}
 }

@@ -36,6 +36,9 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if exporter.Time == "" && command.Flags().Changed("at") {
+				return errors.New("--at is empty; omit it to export the current rows")
+			}
 			format, err := transfer.ChooseFormat(formatName, outputPath)
 			if err != nil {
 				return err

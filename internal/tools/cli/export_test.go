@@ -87,3 +87,9 @@ func TestImportAndExportFailOnASilentServer(t *testing.T) {
 		requireTranscript(t, "", fmt.Sprintf("$ readset %s --table notes --url http://%s\nreadset: …i/o timeout", command, listener.Addr()))
 	}
 }
+
+func TestExportRefusesAnEmptyTime(t *testing.T) {
+	root := NewRootCommand(Options{})
+	root.SetArgs([]string{"export", "--url", "http://127.0.0.1:1", "--table", "loads", "--at", ""})
+	require.ErrorContains(t, root.ExecuteContext(t.Context()), "--at is empty")
+}

@@ -27,9 +27,28 @@ import (
 func newJobCommand() *cobra.Command {
 	group := newGroupCommand("job", "List, retry and cancel scheduled mutations and actions", newJobListCommand(),
 		newJobChangeCommand("retry", "Run failed jobs again, on the current code", job.RetryPath, "Retried"),
-		newJobChangeCommand("cancel", "Delete jobs without running them", job.CancelPath, "Canceled"))
+		newJobChangeCommand("cancel", "Delete jobs without running them", job.CancelPath, "Canceled"), newJobResumeCommand())
 	group.Aliases = []string{"jobs"}
 	return group
+}
+
+func newJobResumeCommand() *cobra.Command {
+	var flags targetFlags
+	command := &cobra.Command{Use: "resume", Short: "Let scheduled actions run, which a restore has paused", Args: cobra.NoArgs}
+	flags.register(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		target, err := flags.resolve()
+		if err != nil {
+			return err
+		}
+		body, err := target.sendRequest(command.Context(), http.MethodPost, job.ResumePath, nil)
+		if err != nil {
+			return describeFailure(err)
+		}
+		fmt.Fprintln(command.OutOrStdout(), "Scheduled actions run.")
+		return body.Close()
+	}
+	return command
 }
 
 func newJobListCommand() *cobra.Command {

@@ -1,0 +1,318 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/changelog"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/server/keyspace"
+	"github.com/readset/readset/internal/server/variablestore"
+	"github.com/readset/readset/internal/tools/localcluster"
+)
+
+// steppedBackup is a continuous backup whose steps the test takes.
+type steppedBackup struct {
+	*logWriter
+	t *testing.T
+}
+
+func openSteppedBackup(t *testing.T, client *kvclient.Client, location Location) (*steppedBackup, error) {
+	options := ContinuousOptions{Options: Options{VariablesKey: archiveKey}, Retention: time.Hour, FullInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
+	b := &continuousBackup{ContinuousOptions: options, client: client, location: location}
+	if err := b.openArchive(t.Context()); err != nil {
+		return nil, err
+	}
+	writer := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: b.identity.HoldID, Margin: holdMargin}}
+	return &steppedBackup{writer, t}, writer.resume(t.Context())
+}
+
+// startSteppedBackup returns once there is a full backup.
+func startSteppedBackup(t *testing.T, client *kvclient.Client, location Location) *steppedBackup {
+	b, err := openSteppedBackup(t, client, location)
+	require.NoError(t, err)
+	require.NoError(t, b.maintainArchive(t.Context()))
+	require.True(t, b.isRestorable.Load())
+	return b
+}
+
+// logPairs commits pairs, writes a segment, and returns its end.
+func (b *steppedBackup) logPairs(pairs ...kv.Pair) kv.Timestamp {
+	commitPairs(b.t, b.client, pairs...)
+	require.NoError(b.t, b.writeSegment(b.t.Context()))
+	return b.end.Timestamp
+}
+
+func (b *steppedBackup) listArchive() *archive {
+	files, err := listArchive(b.t.Context(), b.location)
+	require.NoError(b.t, err)
+	return files
+}
+
+func newRow(value string) kv.Pair {
+	return kv.Pair{Key: []byte{kv.TablePrefix, 1}, Value: []byte(value)}
+}
+
+// hidingLocation lacks the files whose names start with prefix.
+type hidingLocation struct {
+	Location
+	prefix string
+}
+
+func (h hidingLocation) listFiles(ctx context.Context) (names []string, _ error) {
+	all, err := h.Location.listFiles(ctx)
+	for _, name := range all {
+		if !strings.HasPrefix(name, h.prefix) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+func TestRepeatedRestoreKeepsItsFullBackupAndItsVariables(t *testing.T) {
+	t.Parallel()
+	source, pairs := startFilledCluster(t)
+	commitPairs(t, source, kv.Pair{Key: append(variablestore.Span.Start[:2:2], "TOKEN"...), Value: []byte("secret")})
+	location := directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	pairs[1].Value = []byte("updated")
+	b.logPairs(kv.Pair{Key: pairs[0].Key}, pairs[1])
+	pairs = pairs[1:]
+	require.NoError(t, b.takeFullBackup(t.Context()))
+	options := Options{Time: fmt.Sprint(b.logPairs(pairs[1])), Concurrency: 1, VariablesKey: archiveKey, AllowsRepeatedRequests: true}
+	fulls, target := b.listArchive().fullTimestamps, startEmptyCluster(t)
+
+	unfinished := &countingLocation{Location: hidingLocation{location, getFullPrefix(fulls[1])}, maxCount: testRegionCount + 3}
+	_, err := Restore(t.Context(), target, unfinished, options)
+	require.ErrorContains(t, err, "the restore is unfinished")
+	_, err = Restore(t.Context(), target, hidingLocation{location, getFullPrefix(fulls[0])}, options)
+	require.ErrorContains(t, err, "unfinished restore of another backup")
+	_, err = Restore(t.Context(), target, location, Options{Time: options.Time})
+	require.ErrorContains(t, err, "repeat it with that key")
+	_, err = Restore(t.Context(), target, location, options)
+	require.NoError(t, err)
+	requirePairs(t, target, pairs)
+}
+
+func TestLogDoesNotContinueOnOlderDisks(t *testing.T) {
+	t.Parallel()
+	dataDirectory, copyDirectory, location := t.TempDir(), t.TempDir(), directory(t.TempDir())
+	runCluster := func(use func(*kvclient.Client)) {
+		nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: dataDirectory})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, nodes.Stop()) }()
+		client, err := nodes.NewClient(nil)
+		require.NoError(t, err)
+		defer client.Close()
+		use(client)
+	}
+	runCluster(func(client *kvclient.Client) { startSteppedBackup(t, client, location).logPairs(newRow("kept")) })
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+	var running *steppedBackup
+	runCluster(func(client *kvclient.Client) {
+		running = startSteppedBackup(t, client, location)
+		running.logPairs(newRow("rolled back"))
+	})
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(copyDirectory))))
+	runCluster(func(client *kvclient.Client) {
+		require.NoError(t, client.SkipToTimestamp(running.end.Timestamp, DefaultTimeout))
+		_, err := openSteppedBackup(t, client, location)
+		require.ErrorIs(t, err, errOtherHistory)
+
+		running.client, running.hold.Protector = client, client
+		commitPairs(t, client, newRow("later"))
+		require.ErrorIs(t, running.writeSegment(t.Context()), errOtherHistory)
+		require.ErrorIs(t, running.takeFullBackup(t.Context()), errOtherHistory)
+		require.False(t, running.isRestorable.Load())
+	})
+	requirePairs(t, restoreIntoNewCluster(t, location), []kv.Pair{newRow("rolled back")})
+}
+
+func TestRestoreIntoTheClusterStartsANewLog(t *testing.T) {
+	t.Parallel()
+	source, pairs := startFilledCluster(t)
+	single, location, target := directory(t.TempDir()), directory(t.TempDir()), startEmptyCluster(t)
+	_, err := Create(t.Context(), source, single, Options{})
+	require.NoError(t, err)
+	b := startSteppedBackup(t, target, location)
+	var duringRestore kv.Timestamp
+	_, err = Restore(t.Context(), target, single, Options{Concurrency: 1, OnProgress: func(progress Progress) {
+		if progress.Phase == "writing chunks" && duringRestore == 0 {
+			duringRestore = target.GetNewestStamp().Timestamp
+		}
+	}})
+	require.NoError(t, err)
+	require.NoError(t, b.writeSegment(t.Context()))
+	require.False(t, b.isRestorable.Load())
+	require.NoError(t, b.maintainArchive(t.Context()))
+	b.logPairs(pairs[0])
+	_, _, err = Verify(t.Context(), location, Options{Time: fmt.Sprint(duringRestore)})
+	require.ErrorIs(t, err, errLogInterrupted)
+	requirePairs(t, restoreIntoNewCluster(t, location), pairs)
+}
+
+func TestTimeDuringALoggedRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	source, location := startEmptyCluster(t), directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	duringRestore := commitPairs(t, source, newRow("first chunk"))
+	end := b.logPairs(keyspace.RestoreRecord{}.ToPair()) // without its timestamps, the writer continues as that of 7038974d does
+	_, _, err := Verify(t.Context(), location, Options{Time: fmt.Sprint(duringRestore)})
+	require.ErrorContains(t, err, "was itself being restored")
+	_, _, err = Verify(t.Context(), location, Options{Time: fmt.Sprint(end)})
+	require.NoError(t, err)
+}
+
+func TestArchiveWithoutItsMarkerStaysItsClusters(t *testing.T) {
+	t.Parallel()
+	source, path := startEmptyCluster(t), t.TempDir()
+	b := startSteppedBackup(t, source, directory(path))
+	b.logPairs(newRow("v"))
+	require.NoError(t, os.Remove(filepath.Join(path, archiveMarkerName)))
+	target := restoreIntoNewCluster(t, directory(path))
+	requirePairs(t, target, []kv.Pair{newRow("v")})
+	_, err := openSteppedBackup(t, target, directory(path))
+	require.ErrorContains(t, err, "another cluster")
+	_, err = Create(t.Context(), source, directory(path), Options{})
+	require.ErrorContains(t, err, "already holds a backup")
+	require.NoError(t, b.maintainArchive(t.Context()))
+	require.FileExists(t, filepath.Join(path, archiveMarkerName))
+}
+
+// namedLocation has the name of any other.
+type namedLocation struct{ Location }
+
+func (namedLocation) String() string { return "/backups/live" }
+
+func TestEachArchiveHasAHoldOfItsOwn(t *testing.T) {
+	t.Parallel()
+	source, first, second := startEmptyCluster(t), namedLocation{directory(t.TempDir())}, namedLocation{directory(t.TempDir())}
+	for _, location := range []Location{first, second, first} {
+		runContinuously(t, source, location, func() kv.Timestamp { return commitPairs(t, source, newRow("v")) })
+	}
+	status, err := source.GetStatus(DefaultTimeout)
+	require.NoError(t, err)
+	holdCount := 0
+	for _, protection := range status.Info.SnapshotProtections {
+		if protection.Expiry > status.Timestamp+kv.Timestamp(changelog.MaxLag.Microseconds())/2 {
+			holdCount++
+		}
+	}
+	require.Equal(t, 2, holdCount)
+}
+
+func TestBucketPrefixIsCleanedOnce(t *testing.T) {
+	for text, expected := range map[string]string{"s3://b/a//live/": "a/live", "s3://b/./live": "live", "s3://b//": "", "s3://b": ""} {
+		location, err := ParseLocation(text, S3Options{Endpoint: "http://127.0.0.1:1"})
+		require.NoError(t, err)
+		require.Equal(t, expected, location.(*bucket).prefix)
+	}
+}
+
+func TestVerificationReadsEveryFileOfAnArchive(t *testing.T) {
+	t.Parallel()
+	source, path := startEmptyCluster(t), t.TempDir()
+	commitPairs(t, source, newRow("0"))
+	b := startSteppedBackup(t, source, directory(path))
+	firstEnd := b.logPairs(newRow("1"))
+	b.logPairs(newRow("2"))
+	require.NoError(t, b.takeFullBackup(t.Context()))
+	end, files := b.logPairs(newRow("3")), b.listArchive()
+	fulls := files.fullTimestamps
+	removeFile := func(pattern string) {
+		paths, err := filepath.Glob(filepath.Join(path, pattern))
+		require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	}
+	requireRanges := func(expectedErr error, expected ...TimeRange) {
+		_, ranges, err := Verify(t.Context(), directory(path), Options{})
+		require.ErrorIs(t, err, expectedErr)
+		require.Equal(t, expected, ranges)
+	}
+	requireRanges(nil, TimeRange{fulls[0], end})
+	removeFile(files.segments[1].getName())
+	requireRanges(ErrDamaged, TimeRange{fulls[0], firstEnd}, TimeRange{fulls[1], end})
+	removeFile(getFullPrefix(fulls[0]) + "*.chunk")
+	requireRanges(ErrDamaged, TimeRange{fulls[1], end})
+
+	removeFile(getFullPrefix(fulls[1]) + "*.chunk")
+	require.NoError(t, b.maintainArchive(t.Context()))
+	requirePairs(t, restoreIntoNewCluster(t, directory(path)), []kv.Pair{newRow("3")})
+}
+
+func TestStepOfTheStorageClocksExpiresNoBackup(t *testing.T) {
+	t.Parallel()
+	source := startEmptyCluster(t)
+	b := startSteppedBackup(t, source, directory(t.TempDir()))
+	require.NoError(t, b.takeFullBackup(t.Context()))
+	fulls := b.listArchive().fullTimestamps
+	require.NoError(t, source.SkipToTimestamp(kv.Timestamp(time.Now().Add(2*b.Retention).UnixMicro()), DefaultTimeout))
+	require.NoError(t, b.maintainArchive(t.Context()))
+	require.Subset(t, b.listArchive().fullTimestamps, fulls)
+}
+
+// fullLocation takes no manifest.
+type fullLocation struct{ Location }
+
+var errNoSpace = errors.New("no space is left")
+
+func (f fullLocation) createFile(ctx context.Context, name string, contents []byte) error {
+	if strings.HasSuffix(name, manifestName) {
+		return errNoSpace
+	}
+	return f.Location.createFile(ctx, name, contents)
+}
+
+func TestFullLocationLosesItsExpiredFilesAndFailedAttempts(t *testing.T) {
+	t.Parallel()
+	source := startEmptyCluster(t)
+	commitPairs(t, source, newRow("v"))
+	b := startSteppedBackup(t, source, directory(t.TempDir()))
+	require.NoError(t, b.takeFullBackup(t.Context()))
+	newest := b.listArchive().fullTimestamps[1]
+	require.Eventually(t, func() bool { return time.Now().UnixMicro() > int64(newest) }, time.Minute, time.Millisecond)
+	b.location, b.Retention, b.FullInterval = fullLocation{b.location}, 0, 0
+	require.ErrorIs(t, b.maintainArchive(t.Context()), errNoSpace)
+	require.Equal(t, []kv.Timestamp{newest}, b.listArchive().fullTimestamps)
+	for name, timestamp := range b.listArchive().lastTimestamps {
+		require.Equal(t, newest, timestamp, name)
+	}
+}
+
+func TestBackupThatWasKilledAtItsManifestResumes(t *testing.T) {
+	t.Parallel()
+	source, path := startEmptyCluster(t), t.TempDir()
+	commitPairs(t, source, newRow("v"))
+	_, err := Create(t.Context(), source, fullLocation{directory(path)}, Options{})
+	require.ErrorIs(t, err, errNoSpace)
+	require.NoError(t, os.WriteFile(filepath.Join(path, manifestName), nil, 0o600))
+	_, err = Create(t.Context(), source, directory(path), Options{ShouldResume: true})
+	require.NoError(t, err)
+	requirePairs(t, restoreIntoNewCluster(t, directory(path)), []kv.Pair{newRow("v")})
+}
+
+func TestRestoredStateStaysReadableWithoutLifetimes(t *testing.T) {
+	t.Parallel()
+	source, target, location := startEmptyCluster(t), startEmptyCluster(t), directory(t.TempDir())
+	manifest, err := Create(t.Context(), source, location, Options{})
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), target, location, Options{})
+	require.NoError(t, err)
+	status, err := target.GetStatus(DefaultTimeout)
+	require.NoError(t, err)
+	var lastExpiry kv.Timestamp
+	for _, protection := range status.Info.SnapshotProtections {
+		require.Equal(t, manifest.Timestamp, protection.Timestamp)
+		lastExpiry = max(lastExpiry, protection.Expiry)
+	}
+	require.Greater(t, lastExpiry, manifest.Timestamp+kv.Timestamp(DefaultRemovalPause.Microseconds()))
+}
