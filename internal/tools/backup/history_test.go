@@ -16,7 +16,6 @@ import (
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
-	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/variablestore"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
@@ -138,7 +137,7 @@ func TestLogDoesNotContinueOnOlderDisks(t *testing.T) {
 	requirePairs(t, restoreIntoNewCluster(t, location), []kv.Pair{newRow("rolled back")})
 }
 
-func TestRestoreIntoTheClusterStartsANewLog(t *testing.T) {
+func TestTimeDuringALoggedRestoreIsRefused(t *testing.T) {
 	t.Parallel()
 	source, pairs := startFilledCluster(t)
 	single, location, target := directory(t.TempDir()), directory(t.TempDir()), startEmptyCluster(t)
@@ -153,24 +152,11 @@ func TestRestoreIntoTheClusterStartsANewLog(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	require.NoError(t, b.writeSegment(t.Context()))
-	require.False(t, b.isRestorable.Load())
-	require.NoError(t, b.maintainArchive(t.Context()))
-	b.logPairs(pairs[0])
 	_, _, err = Verify(t.Context(), location, Options{Time: fmt.Sprint(duringRestore)})
-	require.ErrorIs(t, err, errLogInterrupted)
-	requirePairs(t, restoreIntoNewCluster(t, location), pairs)
-}
-
-func TestTimeDuringALoggedRestoreIsRefused(t *testing.T) {
-	t.Parallel()
-	source, location := startEmptyCluster(t), directory(t.TempDir())
-	b := startSteppedBackup(t, source, location)
-	duringRestore := commitPairs(t, source, newRow("first chunk"))
-	end := b.logPairs(keyspace.RestoreRecord{}.ToPair()) // without its timestamps, the writer continues as that of 7038974d does
-	_, _, err := Verify(t.Context(), location, Options{Time: fmt.Sprint(duringRestore)})
 	require.ErrorContains(t, err, "was itself being restored")
-	_, _, err = Verify(t.Context(), location, Options{Time: fmt.Sprint(end)})
-	require.NoError(t, err)
+	copied := restoreIntoNewCluster(t, location)
+	requirePairs(t, copied, pairs)
+	require.ErrorIs(t, commitRequest(t, copied, time.Until(time.UnixMicro(int64(duringRestore)))), kv.ErrRequestExpired)
 }
 
 func TestArchiveWithoutItsMarkerStaysItsClusters(t *testing.T) {

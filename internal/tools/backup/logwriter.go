@@ -100,16 +100,6 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 	if to.Timestamp <= w.end.Timestamp {
 		return fmt.Errorf("the log ends at %d, and the cluster is only at %d: %w", w.end.Timestamp, to.Timestamp, errOtherHistory)
 	}
-	if w.end.CatalogVersion == 0 { // only such a cluster accepts a restore, whose writes are no history
-		restored, err := keyspace.ReadRestoreRecord(w.client, to, w.getTimeout())
-		if err != nil {
-			return err
-		}
-		if restored.EndTimestamp > w.end.Timestamp {
-			w.Logger.Info("a backup has been restored into the cluster, so a new log starts with a full backup")
-			return w.startLog(ctx)
-		}
-	}
 	if endTime := startTime.Add(-time.Duration(to.Timestamp-w.end.Timestamp) * time.Microsecond); startTime.Sub(endTime) > 2*maxIdleSegmentLength {
 		w.completeTime.Store(&endTime) // as after a restart
 	}

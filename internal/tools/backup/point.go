@@ -127,7 +127,7 @@ func describeGap(ctx context.Context, location Location, next segmentRange) erro
 	case err != nil:
 		return fmt.Errorf("%w: the segment before %s is missing", ErrDamaged, next.getName())
 	case header.PreviousName == "":
-		return fmt.Errorf("%w: the backup was interrupted for too long or by a restore, and a new log starts with %s", errLogInterrupted, next.getName())
+		return fmt.Errorf("%w: the backup was interrupted for too long, and a new log starts with %s", errLogInterrupted, next.getName())
 	}
 	return fmt.Errorf("%w: %s is missing", ErrDamaged, header.PreviousName)
 }
@@ -148,13 +148,17 @@ func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain 
 			problems[index] = err
 			return nil
 		}
+		if err != nil {
+			return err
+		}
 		if restoreTime > timestamp {
 			problems[index] = fmt.Errorf("%w: the cluster was itself being restored until %s", errLogInterrupted, kv.FormatTime(restoreTime))
 		}
-		if point.segments[index] = header; err == nil {
-			addBytes(header.Tail.DataBytes)
-		}
-		return err
+		// The restored rows are those of earlier requests, which the cluster has not counted.
+		header.MaxRequestMillis = max(header.MaxRequestMillis, restoreTime/1000)
+		point.segments[index] = header
+		addBytes(header.Tail.DataBytes)
+		return nil
 	}); err != nil {
 		return nil, err
 	}
@@ -167,8 +171,7 @@ func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain 
 	return nil, nil
 }
 
-// findRestoreTime returns the end of a restore whose writes are among the versions of a segment, or 0. Only the logs of release 7038974d
-// continue across a restore.
+// findRestoreTime returns the end of a restore whose writes are among the versions of a segment, or 0. No segment ends during a restore.
 func findRestoreTime(versions []kv.Pair) kv.Timestamp {
 	index := slices.IndexFunc(versions, func(pair kv.Pair) bool { return keyspace.LastRestore.Contains(pair.Key) })
 	if index < 0 {
