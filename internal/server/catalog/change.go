@@ -97,6 +97,13 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	if current.record.listEarlyExtensions() != nil {
 		return Progress{}, true, c.abandonEarlyExtension(ctx, current)
 	}
+	isRestored, err := c.hasRestoredTarget(current.record, at)
+	if err != nil {
+		return Progress{}, false, err
+	}
+	if isRestored {
+		return Progress{}, true, c.abandonTarget(ctx, current, "the deploy was in progress at the time to which this cluster was restored; deploy again")
+	}
 	needsRows := current.record.Target == nil || !current.record.IsHotfix && len(listChangedTables(current.schema)) > 0
 	if needsRows && current.record.StaleExpiries.PrimaryIDs != nil {
 		return c.advanceRewrite(ctx, current)
@@ -178,10 +185,15 @@ func (c *Catalog) abandonIfIndexIsLost(ctx context.Context, current *program, st
 	if err = c.checkNewIndexesAvailable(current.record, at); !IsOutage(err) {
 		return stepErr
 	}
+	return c.abandonTarget(ctx, current, fmt.Sprintf("the deploy was canceled, since it would block writes: %v; restore that region's majority, and deploy again", err))
+}
+
+// abandonTarget gives up the target of current, which no row has violated.
+func (c *Catalog) abandonTarget(ctx context.Context, current *program, reason string) error {
 	next := *current.record
-	reason := fmt.Sprintf("the deploy was canceled, since it would block writes: %v; restore that region's majority, and deploy again", err)
 	next.Target, next.IsEnforced, next.IsHotfix, next.Refusal = nil, false, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
-	if _, err = c.publish(ctx, current, next, nil); err == nil {
+	_, err := c.publish(ctx, current, next, nil)
+	if err == nil {
 		c.Logger.Warn("a schema change was abandoned", "reason", reason)
 	}
 	return err
@@ -191,7 +203,7 @@ func (c *Catalog) abandonIfIndexIsLost(ctx context.Context, current *program, st
 // the servers of the new version are gone, so that none activates it by starting later.
 func (c *Catalog) monitorGoUpgrade(ctx context.Context, current *program, at kv.Stamp, step *backfillStep) error {
 	next := *current.record
-	encoded, err := readKey(c.Store, at, getProgressKey(next.Target.ID))
+	encoded, err := kv.ReadValue(c.Store, at, getProgressKey(next.Target.ID), storageTimeout)
 	if err != nil {
 		return err
 	}

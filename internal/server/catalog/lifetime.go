@@ -87,10 +87,7 @@ func (r *record) listEarlyExtensions() (primaryIDs []uint64) {
 // abandonEarlyExtension gives up the target of current, so that a rewrite restores the active lifetime.
 func (c *Catalog) abandonEarlyExtension(ctx context.Context, current *program) error {
 	const reason = "a server of an earlier release began this deploy of a longer lifetime; finish the upgrade of the cluster, and deploy again"
-	next := *current.record
-	next.Target, next.IsEnforced, next.Refusal = nil, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
-	_, err := c.publish(ctx, current, next, nil)
-	return err
+	return c.abandonTarget(ctx, current, reason)
 }
 
 // compareLifetimes lists a change of the lifetime of a table that keeps its rows.

@@ -238,14 +238,6 @@ func decodeRecord(encoded []byte) (*record, error) {
 	return &decoded, nil
 }
 
-func readKey(store kv.Store, at kv.Stamp, key []byte) ([]byte, error) {
-	results, err := store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, storageTimeout)
-	if err != nil || len(results[0].Pairs) == 0 {
-		return nil, err
-	}
-	return results[0].Pairs[0].Value, nil
-}
-
 func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if at.CatalogVersion == 0 {
 		return &record{}, nil
@@ -253,7 +245,7 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if err := function.CheckNotRestoring(at); err != nil {
 		return nil, err
 	}
-	encoded, err := readKey(store, at, getRecordKey(at.CatalogVersion))
+	encoded, err := kv.ReadValue(store, at, getRecordKey(at.CatalogVersion), storageTimeout)
 	if err == nil && encoded == nil {
 		err = kv.ErrSnapshotTooOld // the version was replaced and its record deleted
 	}
@@ -266,7 +258,7 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 func readBundle(store kv.Store, at kv.Stamp, stored component) ([]byte, error) {
 	var bundle []byte
 	for chunkIndex := range stored.ChunkCount {
-		chunk, err := readKey(store, at, getChunkKey(stored.Version, chunkIndex))
+		chunk, err := kv.ReadValue(store, at, getChunkKey(stored.Version, chunkIndex), storageTimeout)
 		if err != nil {
 			return nil, fmt.Errorf("read bundle %s: %w", stored.Version, err)
 		}

@@ -104,7 +104,7 @@ func (c *Catalog) listWaitingVersions(at kv.Stamp) (versions []string, _ error) 
 // readGoManifest requires that version is waiting at the stamp.
 func (c *Catalog) readGoManifest(version string, at kv.Stamp) (*goManifest, error) {
 	var manifest goManifest
-	encoded, err := readKey(c.Store, at, getManifestKey(version))
+	encoded, err := kv.ReadValue(c.Store, at, getManifestKey(version), storageTimeout)
 	if err == nil {
 		encoded, err = decompressStored(encoded)
 	}
