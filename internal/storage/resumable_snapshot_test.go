@@ -123,3 +123,18 @@ func TestAbandonedSnapshotLeavesNoRows(t *testing.T) {
 		c.waitUntil("the pieces are deleted", timeout, func() bool { return c.countKeys(3, 'd')+c.countKeys(3, 'p') == 0 })
 	})
 }
+
+func TestCopyThatIsShorterThanTheRepairDelayResumes(t *testing.T) {
+	tuning := resumableTuning
+	tuning.Placement.RepairDelay = time.Minute
+	runCluster(t, 4, tuning, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		c.writeThroughFaults(model{}, strings.Repeat("v", largeRowBytes), listKeys("a", largeRowCount)...)
+		sentBytes := c.countSnapshotBytes()
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(2), wire.StoreRecord_DECOMMISSIONING, timeout))
+		c.waitUntil("half is sent", time.Minute, func() bool { return *sentBytes > largeRegionBytes/2 })
+		c.stopNodeFor(3, 10*time.Second)
+		c.waitUntil("the region has moved", time.Minute, func() bool { return c.findRegion("a").Region.HasMembership(c.getStoreIDs(0, 1, 3)) })
+		require.InEpsilon(t, largeRegionBytes, *sentBytes, 0.25)
+	})
+}

@@ -36,12 +36,13 @@ type cluster struct {
 type store struct {
 	id         uint64
 	zone       string
-	isActive   bool // by its record
 	isUsable   bool // may receive replicas and leaders now
 	isStable   bool // has been usable for Options.RecoveryDelay
 	mustVacate bool
 	isDead     bool // must vacate, and has lost its replicas or does not answer
 	isDiskFull bool // may lead, but receives no replicas
+	// canResumeCopy means that it is active, and has not been silent or shedding for Options.RepairDelay.
+	canResumeCopy bool
 
 	// Of its disk, or 0 if unknown. availableBytes is projected.
 	totalBytes, availableBytes float64

@@ -44,8 +44,8 @@ type Options struct {
 	// HotWritesPerSecond is the write rate from which a region is hot, until it falls below half of that.
 	// By default none is.
 	HotWritesPerSecond float64
-	// MinResumedBytes is the size from which a region keeps the learner of an interrupted operation until that learner's store is dead.
-	// By default no region does.
+	// MinResumedBytes is the size from which a region keeps the learner of an interrupted operation until that learner's store has been
+	// unhealthy for RepairDelay. By default no region does.
 	MinResumedBytes uint64
 	// MergeDelay is how long after its last split a region may merge, and the time constant at which its peak load is forgotten.
 	MergeDelay time.Duration
@@ -85,6 +85,8 @@ type Planner struct {
 	histories    map[uint64]*regionHistory // by region id
 	// recoveryTimes holds, by store id, when a store that was unhealthy may be used for balance.
 	recoveryTimes map[uint64]time.Duration
+	// failureTimes holds, by store id, since when a store has been unhealthy.
+	failureTimes map[uint64]time.Duration
 }
 
 type regionHistory struct {
@@ -104,7 +106,9 @@ func New(options Options) *Planner {
 	options.MergeDelay = cmp.Or(options.MergeDelay, DefaultMergeDelay)
 	options.HotWritesPerSecond = cmp.Or(options.HotWritesPerSecond, math.Inf(1))
 	options.MinResumedBytes = cmp.Or(options.MinResumedBytes, math.MaxUint64)
-	return &Planner{options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}}
+	return &Planner{
+		options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}, failureTimes: map[uint64]time.Duration{},
+	}
 }
 
 // Plan returns at most one new operation per region, each for the leader named in the region's
@@ -141,11 +145,15 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 	for _, input := range stores {
 		id, state := input.Record.Id, input.Record.State
 		isHealthy := input.Silence < min(SuspectSilence, p.options.RepairDelay) && !input.IsShedding
-		if !isHealthy {
-			p.recoveryTimes[id] = c.now + p.options.RecoveryDelay
+		failureTime := c.now
+		if isHealthy {
+			delete(p.failureTimes, id)
+		} else {
+			failureTime = cmp.Or(p.failureTimes[id], c.now)
+			p.recoveryTimes[id], p.failureTimes[id] = c.now+p.options.RecoveryDelay, failureTime
 		}
 		s := &store{id: id, zone: input.Record.Zone, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
-		s.isActive = state == wire.StoreRecord_ACTIVE
+		s.canResumeCopy = state == wire.StoreRecord_ACTIVE && c.now-failureTime < p.options.RepairDelay
 		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
 		s.isDead = input.Silence >= p.options.RepairDelay || state == wire.StoreRecord_REPLACED
 		s.mustVacate, s.isDiskFull = s.isDead || state == wire.StoreRecord_DECOMMISSIONING, input.IsDiskFull

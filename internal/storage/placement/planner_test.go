@@ -353,3 +353,23 @@ func TestRequestRecordsOfASmallClusterStayWithTheSystemRegion(t *testing.T) {
 	require.ElementsMatch(t, listVoters(system), listVoters(first))
 	m.requirePlaced(1)
 }
+
+func TestInterruptedCopyWaitsForItsLearnerForTheRepairDelay(t *testing.T) {
+	for name, setFault := range map[string]func(s *Store, elapsed time.Duration){
+		"silent":   func(s *Store, elapsed time.Duration) { s.Silence = SuspectSilence + elapsed },
+		"shedding": func(s *Store, _ time.Duration) { s.IsShedding = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newSettledModel(t, oneZone, 4, 1)
+			m.planner = New(Options{MinResumedBytes: 1})
+			report, startTime := m.view.Regions[0], m.view.Now
+			learner := &m.view.Stores[slices.IndexFunc(m.view.Stores, func(s Store) bool { return !report.Region.HasVoter(s.Record.Id) })]
+			report.ByteCount, report.Region.Replicas = 1, append(report.Region.Replicas, &wire.Replica{StoreId: learner.Record.Id, IsLearner: true})
+			for report.Region.FindReplica(learner.Record.Id) != nil && m.view.Now < startTime+2*DefaultRepairDelay {
+				setFault(learner, m.view.Now-startTime)
+				m.step()
+			}
+			require.InEpsilon(t, DefaultRepairDelay, m.view.Now-startTime, 0.1)
+		})
+	}
+}

@@ -19,7 +19,7 @@ func (c *cluster) resumeCopies(minBytes uint64) {
 		}
 		var learners []*store
 		for _, replica := range r.report.Region.Replicas {
-			if s := c.getStore(replica.StoreId); replica.IsLearner && s.isActive && !s.isDead && !s.isDiskFull {
+			if s := c.getStore(replica.StoreId); replica.IsLearner && s.canResumeCopy && !s.isDead && !s.isDiskFull {
 				learners = append(learners, s)
 			}
 		}
