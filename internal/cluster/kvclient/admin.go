@@ -249,7 +249,8 @@ func (a *admin) MergeRegion(regionID uint64, timeout time.Duration) error {
 		}
 		isKnown = true
 		target, source := status.Regions[index-1], status.Regions[index]
-		operation := &wire.Operation{RegionId: regionID, Generation: source.Region.Generation, IsManual: true}
+		// The operator has not chosen these voters, so placement may spread them over zones if the merge does not follow.
+		operation := &wire.Operation{RegionId: regionID, Generation: source.Region.Generation, IsManual: true, IsLeaderOnly: true}
 		for _, replica := range target.Region.Replicas {
 			operation.VoterStoreIds = append(operation.VoterStoreIds, replica.StoreId)
 		}

@@ -23,14 +23,14 @@ func describePin(state *region.State, now time.Time) (isPinned, isLeaderPin bool
 	return true, nowMillis >= voters.GetUntilMillis() || !state.Region.HasMembership(voters.GetStoreIds())
 }
 
-// newPin returns the command that precedes a manual operation. A move of the leader keeps the expiry of an earlier choice of the
-// same voters.
+// newPin returns the command that precedes a manual operation. An operation whose voters the operator has not chosen keeps the
+// expiry of an earlier choice of the same voters.
 func newPin(state *region.State, operation *wire.Operation, now time.Time) *format.Collect {
 	untilMillis := uint64(now.Add(pinDuration).UnixMilli())
 	voters, previous := &format.PinnedVoters{StoreIds: operation.VoterStoreIds}, state.Floors.GetPinnedVoters()
 	if !operation.IsLeaderOnly {
 		voters.UntilMillis = untilMillis
-	} else if state.Region.HasMembership(previous.GetStoreIds()) {
+	} else if state.Region.HasMembership(previous.GetStoreIds()) && state.Region.HasMembership(operation.VoterStoreIds) {
 		voters.UntilMillis = previous.UntilMillis
 	}
 	return &format.Collect{PinnedUntilMillis: &untilMillis, PinnedVoters: voters}
