@@ -145,3 +145,28 @@ func TestRegionCountFollowsStoresAndNotBytes(t *testing.T) {
 		require.InDelta(t, 24, c.countDataRegions(), 8)
 	})
 }
+
+func TestSweptBucketIsMeasuredByALeaderThatSweptAsAFollower(t *testing.T) {
+	runWithBuckets(t, func(c *testCluster, rowKeys []string) {
+		regionID := c.findRegion("a").Region.Id
+		c.writeWithoutRecord("", rowKeys...)
+		c.nodes[0].engine.slowSpan = mvcc.GetEngineSpan(kv.Span{Start: []byte("a"), End: []byte("b")})
+		c.nodes[0].engine.stallEndTime = c.host.Now() + time.Hour
+		c.waitUntil("a follower has swept", time.Minute, func() bool { return c.countKeys(1, 'd') == 1 })
+		c.moveRegion(regionID, 1, 0, 2)
+		c.waitUntil("the region is empty", time.Minute, func() bool { return c.findRegion("a").ByteCount == 0 })
+	})
+}
+
+func TestSizeThatAnEarlierReleaseLeftIsMeasuredAfterTheUpgrade(t *testing.T) {
+	runClusterAtVersion(t, clusterversion.SweptSizes-1, 1, 3, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
+		c.writeWithoutRecord(strings.Repeat("v", bucketRowBytes), "a")
+		c.writeWithoutRecord("", "a")
+		c.sleep(20 * time.Second)
+		require.Zero(t, c.countKeys(0, 'd'))
+		require.Greater(t, c.findRegion("a").ByteCount, uint64(bucketRowBytes))
+		c.maxClusterVersion = clusterversion.Latest
+		c.restartAllNodes(false)
+		c.waitUntil("the region is empty", time.Minute, func() bool { return c.findRegion("a").ByteCount == 0 })
+	})
+}

@@ -218,3 +218,64 @@ func TestEmptyReplicaOfAnAbsorbedRegionIsDestroyed(t *testing.T) {
 		c.waitUntil("the replica is destroyed", time.Minute, func() bool { return c.getMetric(3, "leaderless_replicas") == 0 })
 	})
 }
+
+// runInThreeZones runs test on two regions that meet at "m". Nodes 0 and 1 share a zone, and the left region is on nodes 0, 1 and 2.
+func runInThreeZones(t *testing.T, test func(c *testCluster, sourceID uint64)) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("m")
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		for nodeIndex, zone := range []string{"first", "first", "second"} {
+			c.zone = zone
+			c.restartNode(nodeIndex, false)
+			c.sleep(2 * time.Second)
+		}
+		c.zone = "third"
+		c.addNode()
+		c.sleep(30 * time.Second)
+		require.True(t, c.findRegion("m").Region.HasVoter(c.getStoreID(3)))
+		test(c, c.findRegion("m").Region.Id)
+	})
+}
+
+func TestInterruptedMergeDoesNotDelayTheSpreadOverZones(t *testing.T) {
+	for name, hasChosenVoters := range map[string]bool{"no pin": false, "pin of other voters": true} {
+		t.Run(name, func(t *testing.T) {
+			runInThreeZones(t, func(c *testCluster, sourceID uint64) {
+				if hasChosenVoters {
+					c.moveRegion(sourceID, 0, 2, 3)
+				}
+				restoreSnapshots := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+					return len(message.GetPeerBatch().GetSnapshotChunks()) > 0
+				})
+				require.Error(t, c.client.MergeRegion(sourceID, time.Second))
+				restoreSnapshots()
+				c.sleep(30 * time.Second)
+				require.True(t, c.findRegion("m").Region.HasVoter(c.getStoreID(3)))
+			})
+		})
+	}
+}
+
+func TestRegionMergesIntoANeighborThatIsNotSpreadOverZones(t *testing.T) {
+	runInThreeZones(t, func(c *testCluster, sourceID uint64) {
+		require.NoError(t, c.client.MergeRegion(sourceID, 3*time.Second))
+	})
+}
+
+func TestDeleteInASourceIsSweptWhateverThePeriodOfItsTarget(t *testing.T) {
+	const retention = 4 * time.Second
+	runCluster(t, 3, storage.Tuning{VersionRetention: retention}, func(c *testCluster) {
+		for delay := time.Duration(0); delay < 2*retention; delay += retention / 8 {
+			c.splitAt("m")
+			c.writeWithoutRecord("value", "a", "n")
+			c.writeWithoutRecord("", "a")
+			c.sleep(delay % retention)
+			c.moveRegion(c.findRegion("m").Region.Id, 1, 2, 0) // a new leader with recent writes begins a period
+			c.writeWithoutRecord("", "n")
+			c.moveRegion(c.findRegion("m").Region.Id, 2, 0, 1)
+			c.sleep(time.Second + delay/retention*time.Second)
+			c.mergeAt("m")
+			c.waitUntil(fmt.Sprintf("the delete after %v is swept", delay), 4*retention, func() bool { return c.countKeys(0, 'd') == 0 })
+		}
+	})
+}

@@ -48,6 +48,8 @@ const (
 	LifetimeExtensions
 	// CallerKinds stores the idempotency keys of the admin, of jobs and of anonymous callers apart.
 	CallerKinds
+	// SweptSizes records in each bucket whether a measurement has followed its last sweep.
+	SweptSizes
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

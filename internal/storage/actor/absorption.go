@@ -77,7 +77,7 @@ func (a *actor) absorbSource(merge *format.Merge) {
 	}
 	a.replica.State.Absorb(a.source.State, merge)
 	if a.leader != nil {
-		a.leader.transactions.ObserveMerge()
+		a.leader.observeMerge()
 	}
 }
 

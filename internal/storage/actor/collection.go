@@ -34,7 +34,7 @@ func newCollection(a *actor) collection {
 	state, period := a.replica.State, a.table.Tuning.VersionRetention
 	elapsed := period / phaseCount * time.Duration(a.regionID%phaseCount)
 	switch {
-	case slices.ContainsFunc(state.Buckets, func(bucket *format.Bucket) bool { return bucket.AgedByteCount > 0 }):
+	case hasAgedWrites(state):
 		elapsed = min(period, a.table.Host.WallClock().Sub(time.UnixMilli(int64(state.SweepProgress.GetTimeMillis()))).Abs())
 	case hasRecentWrites(state):
 		elapsed = period
@@ -46,8 +46,21 @@ func newCollection(a *actor) collection {
 	return c
 }
 
+func hasAgedWrites(state *region.State) bool {
+	return slices.ContainsFunc(state.Buckets, func(bucket *format.Bucket) bool { return bucket.AgedByteCount > 0 })
+}
+
 func hasRecentWrites(state *region.State) bool {
 	return slices.ContainsFunc(state.Buckets, func(bucket *format.Bucket) bool { return bucket.RecentByteCount > 0 })
+}
+
+// observeMerge follows the absorption of a source, whose unswept writes count as recent. Their period begins at once, unless writes of
+// the target await the end of the current period.
+func (l *leader) observeMerge() {
+	l.transactions.ObserveMerge()
+	if hasRecentWrites(l.state) && !hasAgedWrites(l.state) {
+		l.collection.sweepTime = l.now - l.table.Tuning.VersionRetention
+	}
 }
 
 func (l *leader) proposeCollect(collect *format.Collect, onApplied func(*wire.Failure)) {

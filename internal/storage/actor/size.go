@@ -2,9 +2,9 @@ package actor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
@@ -26,8 +26,6 @@ type sizing struct {
 	isMeasuring bool // until the measurement is applied
 	// nextMeasureTime delays the scan of a bucket that only a few writes have brought above its limit.
 	nextMeasureTime time.Duration
-	// sweptKeys has a key of each bucket that has lost garbage since its measurement.
-	sweptKeys [][]byte
 	// The next split by size waits for nextSplitTime, or for the written byte count to reach nextSplitByteCount.
 	nextSplitTime      time.Duration
 	nextSplitByteCount uint64
@@ -80,13 +78,18 @@ func (l *leader) splitBySize() bool {
 func (l *leader) isMeasurementDue(span kv.Span, bucket *format.Bucket) bool {
 	limit := l.table.Tuning.MaxBucketBytes
 	switch {
-	case bucket.DividedByteCount >= l.getSmallRegionBytes() || slices.ContainsFunc(l.sizing.sweptKeys, span.Contains):
+	case bucket.DividedByteCount >= l.getSmallRegionBytes() || l.state.MayCountSweptVersions(bucket) && l.canMeasureAfterSweep(span):
 		return true
 	case bucket.GetByteCount() <= limit:
 		return false
 	}
 	// A bucket that was measured above the limit has no dividing key, which only further writes can change.
 	return bucket.UnmeasuredByteCount > limit/rescanDivisor || bucket.MeasuredByteCount <= limit && l.now >= l.sizing.nextMeasureTime
+}
+
+// canMeasureAfterSweep reports whether a measurement of span would count no swept version, and every replica would record that.
+func (l *leader) canMeasureAfterSweep(span kv.Span) bool {
+	return !l.state.HasPendingSweep(span) && l.table.GetClusterInfo().GetClusterVersion() >= clusterversion.SweptSizes
 }
 
 // measureBucket scans a bucket, records its size, and divides it in the middle if it is too large.
@@ -96,6 +99,9 @@ func (l *leader) measureBucket(span kv.Span, bucket *format.Bucket) {
 		return
 	}
 	measurement := &format.BucketMeasurement{Span: format.NewSpan(span), UnmeasuredByteCount: bucket.UnmeasuredByteCount}
+	if l.canMeasureAfterSweep(span) {
+		measurement.SweptFloor = new(bucket.SweptFloor)
+	}
 	s.isMeasuring = l.startLongScan(func(reader engine.Reader) error {
 		size, err := measureSpan(reader, span)
 		measurement.ByteCount = uint64(size.ByteCount)
@@ -112,9 +118,6 @@ func (l *leader) measureBucket(span kv.Span, bucket *format.Bucket) {
 			l.postIfLeading(func() { l.checkSize() })
 		})
 	})
-	if s.isMeasuring {
-		s.sweptKeys = slices.DeleteFunc(s.sweptKeys, span.Contains)
-	}
 }
 
 // measureSpan returns the size of the rows and the request records of span, and the middle key of whichever are larger.

@@ -16,8 +16,6 @@ import (
 // while it holds Table.isSweeping.
 type sweep struct {
 	isReading bool
-	// hasDeleted says that the sweep has found garbage.
-	hasDeleted bool
 }
 
 func (a *actor) observeCollect(collect *format.Collect) {
@@ -96,12 +94,12 @@ func (a *actor) startSweepStep(s *sweep, span kv.Span) {
 		s.isReading, found.laterKeys = false, state.TakeWatchedWrites()
 		// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
 		if a.dataVersion.Load() == dataVersion && a.ownsRows() {
-			a.deleteGarbage(s, span, found)
+			a.deleteGarbage(found)
 		}
 	})
 }
 
-func (a *actor) deleteGarbage(s *sweep, span kv.Span, found garbage) {
+func (a *actor) deleteGarbage(found garbage) {
 	found.Delete(a.disk, a.table.Tuning.MinRangeDeletionCount, found.laterKeys)
 	for _, key := range found.requestKeys {
 		a.disk.Delete(key)
@@ -110,14 +108,12 @@ func (a *actor) deleteGarbage(s *sweep, span kv.Span, found garbage) {
 		a.disk.DeleteRange(expired.Start, expired.End)
 	}
 	a.table.Metrics.SweptVersionCount.Add(float64(len(found.EngineKeys)))
-	s.hasDeleted = s.hasDeleted || len(found.EngineKeys)+len(found.requestKeys)+len(found.requestSpans) > 0
 	a.replica.State.AdvanceSweep(found.ResumeKey)
 	if found.ResumeKey != nil {
 		return
 	}
 	a.endSweep() // other regions get their turn
-	if l := a.leader; l != nil && s.hasDeleted {
-		l.sizing.sweptKeys = append(l.sizing.sweptKeys, span.Start)
-		a.markActive()
+	if a.leader != nil {
+		a.markActive() // a measurement is due
 	}
 }

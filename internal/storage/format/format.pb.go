@@ -987,10 +987,11 @@ type Bucket struct {
 	UnmeasuredByteCount uint64                 `protobuf:"varint,3,opt,name=unmeasured_byte_count,json=unmeasuredByteCount,proto3" json:"unmeasured_byte_count,omitempty"` // written since that measurement
 	DividedByteCount    uint64                 `protobuf:"varint,4,opt,name=divided_byte_count,json=dividedByteCount,proto3" json:"divided_byte_count,omitempty"`          // of the bucket of which measured_byte_count is only a share, or 0
 	// Of the writes that no sweep has covered: those in the current period of SweepProgress, and those before it.
-	RecentByteCount  uint64 `protobuf:"varint,5,opt,name=recent_byte_count,json=recentByteCount,proto3" json:"recent_byte_count,omitempty"`
-	AgedByteCount    uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
-	SweptFloor       uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"`                     // Floors.version at its last sweep
-	MaxRequestMillis uint64 `protobuf:"varint,8,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"` // of its request records, or 0 once a sweep has covered them all
+	RecentByteCount      uint64 `protobuf:"varint,5,opt,name=recent_byte_count,json=recentByteCount,proto3" json:"recent_byte_count,omitempty"`
+	AgedByteCount        uint64 `protobuf:"varint,6,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`
+	SweptFloor           uint64 `protobuf:"varint,7,opt,name=swept_floor,json=sweptFloor,proto3" json:"swept_floor,omitempty"`                                   // Floors.version at its last sweep
+	MaxRequestMillis     uint64 `protobuf:"varint,8,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"`               // of its request records, or 0 once a sweep has covered them all
+	IsMeasuredAfterSweep bool   `protobuf:"varint,9,opt,name=is_measured_after_sweep,json=isMeasuredAfterSweep,proto3" json:"is_measured_after_sweep,omitempty"` // a measurement has followed the end of its last sweep
 	// The range of timestamps at which its expiring values become garbage, as far as no sweep has covered it, or 0 and 0.
 	MinExpiry     uint64 `protobuf:"varint,30,opt,name=min_expiry,json=minExpiry,proto3" json:"min_expiry,omitempty"`
 	MaxExpiry     uint64 `protobuf:"varint,31,opt,name=max_expiry,json=maxExpiry,proto3" json:"max_expiry,omitempty"`
@@ -1082,6 +1083,13 @@ func (x *Bucket) GetMaxRequestMillis() uint64 {
 		return x.MaxRequestMillis
 	}
 	return 0
+}
+
+func (x *Bucket) GetIsMeasuredAfterSweep() bool {
+	if x != nil {
+		return x.IsMeasuredAfterSweep
+	}
+	return false
 }
 
 func (x *Bucket) GetMinExpiry() uint64 {
@@ -2897,6 +2905,7 @@ type BucketMeasurement struct {
 	ByteCount           uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	UnmeasuredByteCount uint64                 `protobuf:"varint,3,opt,name=unmeasured_byte_count,json=unmeasuredByteCount,proto3" json:"unmeasured_byte_count,omitempty"` // of the bucket, when the scan began
 	DividingKey         []byte                 `protobuf:"bytes,4,opt,name=dividing_key,json=dividingKey,proto3" json:"dividing_key,omitempty"`                            // if set, a new bucket starts there
+	SweptFloor          *uint64                `protobuf:"varint,5,opt,name=swept_floor,json=sweptFloor,proto3,oneof" json:"swept_floor,omitempty"`                        // of the bucket, if the leader had ended its sweeps of the bucket when the scan began
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2957,6 +2966,13 @@ func (x *BucketMeasurement) GetDividingKey() []byte {
 		return x.DividingKey
 	}
 	return nil
+}
+
+func (x *BucketMeasurement) GetSweptFloor() uint64 {
+	if x != nil && x.SweptFloor != nil {
+		return *x.SweptFloor
+	}
+	return 0
 }
 
 type Measurement struct {
@@ -4122,7 +4138,7 @@ const file_format_proto_rawDesc = "" +
 	" \x01(\bR\x0ehasManualStart\"0\n" +
 	"\x0fAbsorbedRegions\x12\x1d\n" +
 	"\n" +
-	"region_ids\x18\x01 \x03(\x04R\tregionIds\"\x91\x03\n" +
+	"region_ids\x18\x01 \x03(\x04R\tregionIds\"\xc8\x03\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12.\n" +
 	"\x13measured_byte_count\x18\x02 \x01(\x04R\x11measuredByteCount\x122\n" +
@@ -4132,7 +4148,8 @@ const file_format_proto_rawDesc = "" +
 	"\x0faged_byte_count\x18\x06 \x01(\x04R\ragedByteCount\x12\x1f\n" +
 	"\vswept_floor\x18\a \x01(\x04R\n" +
 	"sweptFloor\x12,\n" +
-	"\x12max_request_millis\x18\b \x01(\x04R\x10maxRequestMillis\x12\x1d\n" +
+	"\x12max_request_millis\x18\b \x01(\x04R\x10maxRequestMillis\x125\n" +
+	"\x17is_measured_after_sweep\x18\t \x01(\bR\x14isMeasuredAfterSweep\x12\x1d\n" +
 	"\n" +
 	"min_expiry\x18\x1e \x01(\x04R\tminExpiry\x12\x1d\n" +
 	"\n" +
@@ -4280,13 +4297,16 @@ const file_format_proto_rawDesc = "" +
 	"\x12bucket_measurement\x18\r \x01(\v2!.readset.format.BucketMeasurementR\x11bucketMeasurement\x12*\n" +
 	"\x11sets_manual_start\x18\x14 \x01(\bR\x0fsetsManualStartB\x16\n" +
 	"\x14_pinned_until_millisB\x15\n" +
-	"\x13_retained_log_indexJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\xb3\x01\n" +
+	"\x13_retained_log_indexJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\xe9\x01\n" +
 	"\x11BucketMeasurement\x12(\n" +
 	"\x04span\x18\x01 \x01(\v2\x14.readset.format.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x122\n" +
 	"\x15unmeasured_byte_count\x18\x03 \x01(\x04R\x13unmeasuredByteCount\x12!\n" +
-	"\fdividing_key\x18\x04 \x01(\fR\vdividingKey\"\x7f\n" +
+	"\fdividing_key\x18\x04 \x01(\fR\vdividingKey\x12$\n" +
+	"\vswept_floor\x18\x05 \x01(\x04H\x00R\n" +
+	"sweptFloor\x88\x01\x01B\x0e\n" +
+	"\f_swept_floor\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4547,6 +4567,7 @@ func file_format_proto_init() {
 		(*Command_Ingest)(nil),
 	}
 	file_format_proto_msgTypes[36].OneofWrappers = []any{}
+	file_format_proto_msgTypes[37].OneofWrappers = []any{}
 	file_format_proto_msgTypes[39].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),

@@ -352,6 +352,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.AgedByteCount = m.AgedByteCount
 	r.SweptFloor = m.SweptFloor
 	r.MaxRequestMillis = m.MaxRequestMillis
+	r.IsMeasuredAfterSweep = m.IsMeasuredAfterSweep
 	r.MinExpiry = m.MinExpiry
 	r.MaxExpiry = m.MaxExpiry
 	if rhs := m.Start; rhs != nil {
@@ -1073,6 +1074,10 @@ func (m *BucketMeasurement) CloneVT() *BucketMeasurement {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DividingKey = tmpBytes
+	}
+	if rhs := m.SweptFloor; rhs != nil {
+		tmpVal := *rhs
+		r.SweptFloor = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2403,6 +2408,16 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.IsMeasuredAfterSweep {
+		i--
+		if m.IsMeasuredAfterSweep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MaxRequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestMillis))
@@ -4271,6 +4286,11 @@ func (m *BucketMeasurement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SweptFloor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SweptFloor))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.DividingKey) > 0 {
 		i -= len(m.DividingKey)
 		copy(dAtA[i:], m.DividingKey)
@@ -5684,6 +5704,9 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.MaxRequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRequestMillis))
 	}
+	if m.IsMeasuredAfterSweep {
+		n += 2
+	}
 	if m.MinExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiry))
 	}
@@ -6450,6 +6473,9 @@ func (m *BucketMeasurement) SizeVT() (n int) {
 	l = len(m.DividingKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SweptFloor != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SweptFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9210,6 +9236,26 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMeasuredAfterSweep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMeasuredAfterSweep = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinExpiry", wireType)
@@ -13715,6 +13761,26 @@ func (m *BucketMeasurement) UnmarshalVT(dAtA []byte) error {
 				m.DividingKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptFloor", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SweptFloor = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

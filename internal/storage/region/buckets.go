@@ -80,6 +80,11 @@ func (s *State) countWrite(key []byte, byteCount int) {
 	s.hasUnsavedRegionState = true
 }
 
+// MayCountSweptVersions reports whether the size of bucket may include versions that a sweep has deleted, or will delete.
+func (s *State) MayCountSweptVersions(bucket *format.Bucket) bool {
+	return s.Floors.GetVersion() != 0 && !bucket.IsMeasuredAfterSweep
+}
+
 func (s *State) applyMeasurement(measurement *format.BucketMeasurement) {
 	index := s.findBucketIndex(measurement.Span.GetStart())
 	span, bucket := s.getBucketSpan(index), s.Buckets[index]
@@ -88,6 +93,9 @@ func (s *State) applyMeasurement(measurement *format.BucketMeasurement) {
 	}
 	bucket.MeasuredByteCount, bucket.DividedByteCount = measurement.ByteCount, 0
 	bucket.UnmeasuredByteCount -= min(bucket.UnmeasuredByteCount, measurement.UnmeasuredByteCount)
+	if measurement.SweptFloor != nil && *measurement.SweptFloor == bucket.SweptFloor {
+		bucket.IsMeasuredAfterSweep = true
+	}
 	if len(measurement.DividingKey) > 0 {
 		s.divideBuckets([][]byte{measurement.DividingKey})
 	}
@@ -117,13 +125,19 @@ func (s *State) divideBuckets(keys [][]byte) {
 }
 
 // appendBuckets adds the buckets of the right neighbor. The two at the boundary become one, unless that would exceed maxJoinedBytes.
+//
+// The neighbor's unswept writes all count as recent. They may be above the floor of this region's next sweep, which clears the aged counts.
 func (s *State) appendBuckets(buckets []*format.Bucket, maxJoinedBytes uint64) {
+	for _, bucket := range buckets {
+		bucket.RecentByteCount, bucket.AgedByteCount = bucket.RecentByteCount+bucket.AgedByteCount, 0
+	}
 	left, right := s.Buckets[len(s.Buckets)-1], buckets[0]
 	if left.GetByteCount()+right.GetByteCount() <= maxJoinedBytes {
 		left.MeasuredByteCount += right.MeasuredByteCount
 		left.UnmeasuredByteCount += right.UnmeasuredByteCount
-		left.RecentByteCount += right.RecentByteCount
-		left.AgedByteCount += right.AgedByteCount
+		// Both may have the same writes from a split, and a count above the size makes a sweep due no sooner.
+		left.RecentByteCount = min(left.RecentByteCount+right.RecentByteCount, max(left.GetByteCount(), 1))
+		left.IsMeasuredAfterSweep = left.IsMeasuredAfterSweep && right.IsMeasuredAfterSweep
 		widenExpiries(left, right.MinExpiry, right.MaxExpiry)
 		left.DividedByteCount, left.SweptFloor = max(left.DividedByteCount, right.DividedByteCount), min(left.SweptFloor, right.SweptFloor)
 		left.MaxRequestMillis, buckets = max(left.MaxRequestMillis, right.MaxRequestMillis), buckets[1:]

@@ -40,3 +40,19 @@ func TestMeasurementKeepsLaterWritesAndIgnoresADividedBucket(t *testing.T) {
 	require.Equal(t, []uint64{500, 501}, []uint64{state.Buckets[0].GetByteCount(), state.Buckets[1].GetByteCount()})
 	require.Equal(t, []byte("d"), state.FindMiddleBucketKey())
 }
+
+func TestOnlyAMeasurementAfterTheLastSweepCounts(t *testing.T) {
+	state := newState()
+	measure := func(sweptFloor *uint64) {
+		state.ApplyCollect(&format.Collect{BucketMeasurement: &format.BucketMeasurement{Span: format.NewSpan(state.Region.GetSpan()), SweptFloor: sweptFloor}})
+	}
+	require.False(t, state.MayCountSweptVersions(state.Buckets[0]))
+	for _, floor := range []uint64{10, 20} {
+		state.ApplyCollect(&format.Collect{Floors: &format.Floors{Version: floor}, Sweep: true})
+		measure(nil)
+		measure(new(floor - 10))
+		require.True(t, state.MayCountSweptVersions(state.Buckets[0]))
+		measure(&floor)
+		require.False(t, state.MayCountSweptVersions(state.Buckets[0]))
+	}
+}

@@ -13,11 +13,14 @@ import (
 	"github.com/readset/readset/internal/storage/keys"
 )
 
-// isAllowedWhileFrozen reports whether command leaves the rows, the floors and the outcomes as they are. The replicas of the target
-// absorb those of the source at different indexes of its log, and must end with the same state.
+// isAllowedWhileFrozen reports whether command leaves the rows, the floors, the buckets and the outcomes as they are. The replicas of the
+// target absorb those of the source at different indexes of its log, and must end with the same state.
 func isAllowedWhileFrozen(command *format.Command) bool {
 	collect := command.GetCollect()
-	return command.GetThaw() != nil || collect != nil && collect.Floors == nil && !collect.SetsManualStart
+	if collect == nil {
+		return command.GetThaw() != nil
+	}
+	return collect.Floors == nil && !collect.SetsManualStart && collect.BucketMeasurement == nil && collect.SweepProgress == nil
 }
 
 func (s *State) checkGeneration(generation uint64) *wire.Failure {
@@ -110,6 +113,7 @@ func (s *State) Absorb(source *State, merge *format.Merge) {
 		outcomes := chunk.getOutcomes()
 		s.outcomes.addChunk(s.outcomes.lastNumber+1, outcomes).unsaved = outcomes
 	}
+	s.dropRepeatedOutcomes()
 	s.appendBuckets(source.Buckets, merge.MaxJoinedBucketBytes)
 	s.sweepQueue = append(s.sweepQueue, source.sweepQueue...)
 	s.History.Absorb(source.History)

@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
 )
 
 // newNeighbors returns the two parts of a split, and the command that freezes the right part.
@@ -36,6 +37,8 @@ func TestFrozenRegionChangesNothingThatItsTargetAbsorbs(t *testing.T) {
 		{Body: &format.Command_Refuse{Refuse: id}},
 		{Body: &format.Command_Resolve{Resolve: &format.Resolve{Id: id}}},
 		{Body: &format.Command_Collect{Collect: &format.Collect{Floors: &format.Floors{Version: 1}}}},
+		{Body: &format.Command_Collect{Collect: &format.Collect{BucketMeasurement: &format.BucketMeasurement{}}}},
+		{Body: &format.Command_Collect{Collect: &format.Collect{SweepProgress: &format.SweepProgress{}}}},
 		{Body: &format.Command_Split{Split: &format.Split{Generation: source.Region.Generation, Keys: [][]byte{[]byte("n")}}}},
 		{Body: &format.Command_Merge{Merge: &format.Merge{Attempt: &format.MergeAttempt{TargetGeneration: source.Region.Generation}}}},
 		{Body: &format.Command_AbortMerge{AbortMerge: &format.MergeAttempt{TargetGeneration: source.Region.Generation}}},
@@ -93,4 +96,47 @@ func TestMergeOutdatesTheLookupsOfTheTarget(t *testing.T) {
 	lookup := target.StartLookup([]*format.RequestRecord{newRecord("n", 5)}, nil)
 	absorbState(target, source)
 	require.True(t, lookup.IsOutdated)
+}
+
+func TestMergeUndoesTheCopiesOfASplit(t *testing.T) {
+	const outcomeCount, writtenBytes = 10, 50
+	target, _ := newStateWithOutcomes(outcomeCount, 0)
+	target.countWrite([]byte("c"), writtenBytes)
+	for round := range uint64(5) {
+		source, _ := newNeighbors(t, target)
+		source.outcomes.add(kv.TransactionID{Nonce: 100 + round}, 100+round, bothRegions)
+		absorbState(target, source)
+		require.EqualValues(t, outcomeCount+round+1, countCopies([]*State{target}))
+		require.LessOrEqual(t, target.Buckets[0].RecentByteCount, uint64(writtenBytes))
+	}
+}
+
+func TestRepeatedOutcomesOfAnEarlierReleaseAreDropped(t *testing.T) {
+	state, _ := newStateWithOutcomes(2, 0)
+	for _, nonces := range [][]uint64{{1, 2}, {2, 3}, {3}} {
+		inherited := &format.Outcomes{Nonces: nonces, CommitTimestamps: nonces, SnapshotTimestamps: make([]uint64, len(nonces)), IsInherited: true}
+		state.outcomes.addChunk(state.outcomes.lastNumber+1, inherited).unsaved = inherited
+	}
+	state.WriteCheckpoint()
+	state = Load(state.disk, testRegionID)
+	require.Equal(t, map[kv.TransactionID]kv.Timestamp{{Nonce: 1}: 1, {Nonce: 3}: 3}, state.FindCommits([]kv.TransactionID{{Nonce: 1}, {Nonce: 3}}))
+	state.WriteCheckpoint()
+	var stored outcomeTable
+	state.disk.Scan(keys.GetStateSpan(testRegionID), func(key, value []byte) bool {
+		if keys.GetStateKind(key) == keys.Outcomes {
+			stored.loadChunk(key, value)
+		}
+		return true
+	})
+	require.Equal(t, 3, countCopies([]*State{{outcomes: stored}}))
+}
+
+func TestSweepOfTheTargetKeepsTheCountOfTheSourcesWrites(t *testing.T) {
+	target := newState()
+	source, _ := newNeighbors(t, target)
+	source.countWrite([]byte("n"), 30)
+	source.ApplyCollect(&format.Collect{SweepProgress: &format.SweepProgress{}})
+	absorbState(target, source)
+	target.ApplyCollect(&format.Collect{Floors: &format.Floors{Version: 1}, Sweep: true, SweepProgress: &format.SweepProgress{}})
+	require.EqualValues(t, 30, target.Buckets[0].AgedByteCount)
 }

@@ -204,11 +204,57 @@ func selectInheritedCommits(stored *format.Outcomes, retained *format.RetainedOu
 		_, isListed := slices.BinarySearch(retained.GetSnapshotSeconds(), snapshot/timestampsPerSecond)
 		commitTimestamp := stored.CommitTimestamps[index]
 		if commitTimestamp != 0 && isListed || commitTimestamp > retained.GetWatermark() && snapshot >= retained.GetTransactionFloor() {
-			inherited.SnapshotTimestamps, inherited.Nonces = append(inherited.SnapshotTimestamps, snapshot), append(inherited.Nonces, stored.Nonces[index])
-			inherited.CommitTimestamps = append(inherited.CommitTimestamps, commitTimestamp)
+			appendOutcome(inherited, kv.TransactionID{SnapshotTimestamp: snapshot, Nonce: stored.Nonces[index]}, commitTimestamp)
 		}
 	}
 	return inherited
+}
+
+// dropRepeatedOutcomes removes the inherited commits that the region also has as its own, or in an earlier chunk. So a merge undoes
+// the copies of a split. Each record of a commit lasts until all its participants have resolved it, so one suffices. A checkpoint
+// has to follow.
+func (s *State) dropRepeatedOutcomes() {
+	if !slices.ContainsFunc(s.outcomes.chunks, func(chunk *outcomeChunk) bool { return chunk.inheritedCount > 0 }) {
+		return
+	}
+	committedIDs := map[kv.TransactionID]struct{}{}
+	for _, chunk := range s.outcomes.chunks {
+		for id, commitTimestamp := range chunk.commitTimestamps {
+			if commitTimestamp != 0 {
+				committedIDs[id] = struct{}{}
+			}
+		}
+	}
+	s.outcomes.chunks = slices.DeleteFunc(s.outcomes.chunks, func(chunk *outcomeChunk) bool {
+		if chunk.inheritedCount == 0 {
+			return false
+		}
+		kept := selectNewCommits(chunk.getOutcomes(), committedIDs)
+		if len(kept.Nonces) == 0 {
+			s.obsoleteKeys = append(s.obsoleteKeys, keys.GetOutcomes(s.Region.Id, chunk.number))
+		} else if len(kept.Nonces) < chunk.inheritedCount {
+			chunk.unsaved, chunk.inheritedCount = kept, len(kept.Nonces)
+		}
+		return len(kept.Nonces) == 0
+	})
+}
+
+// selectNewCommits returns the commits of inherited that committedIDs lacks, and adds them to it.
+func selectNewCommits(inherited *format.Outcomes, committedIDs map[kv.TransactionID]struct{}) *format.Outcomes {
+	selected := &format.Outcomes{ParticipantRegionIds: inherited.ParticipantRegionIds, IsInherited: true}
+	for index, nonce := range inherited.Nonces {
+		id := kv.TransactionID{SnapshotTimestamp: inherited.SnapshotTimestamps[index], Nonce: nonce}
+		if _, isRepeated := committedIDs[id]; !isRepeated {
+			committedIDs[id] = struct{}{}
+			appendOutcome(selected, id, inherited.CommitTimestamps[index])
+		}
+	}
+	return selected
+}
+
+func appendOutcome(stored *format.Outcomes, id kv.TransactionID, commitTimestamp kv.Timestamp) {
+	stored.SnapshotTimestamps, stored.Nonces = append(stored.SnapshotTimestamps, id.SnapshotTimestamp), append(stored.Nonces, id.Nonce)
+	stored.CommitTimestamps = append(stored.CommitTimestamps, commitTimestamp)
 }
 
 func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, participants []*format.Participant) {
@@ -220,8 +266,7 @@ func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, pa
 	chunk.index(id, commitTimestamp)
 	chunk.isSettled = false
 	stored := chunk.unsaved
-	stored.SnapshotTimestamps, stored.Nonces = append(stored.SnapshotTimestamps, id.SnapshotTimestamp), append(stored.Nonces, id.Nonce)
-	stored.CommitTimestamps = append(stored.CommitTimestamps, commitTimestamp)
+	appendOutcome(stored, id, commitTimestamp)
 	for _, participant := range participants {
 		if _, isListed := chunk.participantIDs[participant.RegionId]; !isListed {
 			chunk.participantIDs[participant.RegionId] = struct{}{}

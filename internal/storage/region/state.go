@@ -105,6 +105,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	s.SweepProgress, s.RetainedLogIndex = stored.SweepProgress, stored.RetainedLogIndex
 	s.HasManualStart, s.Freeze = stored.HasManualStart, stored.Freeze
 	s.loadSweepQueue(stored.SweepQueue)
+	s.dropRepeatedOutcomes() // an earlier release kept them at a merge
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
 		s.upgradeLegacyState()
 	}

@@ -16,7 +16,7 @@ func (s *State) startSweep(collect *format.Collect) {
 			continue
 		}
 		s.QueueSweep(span)
-		bucket.SweptFloor = s.Floors.Version
+		bucket.SweptFloor, bucket.IsMeasuredAfterSweep = s.Floors.Version, false
 		if bucket.MaxRequestMillis < s.Floors.RequestMillis {
 			bucket.MaxRequestMillis = 0
 		}
@@ -47,6 +47,11 @@ func (s *State) GetNextSweep() (span kv.Span, isPending bool) {
 		return kv.Span{}, false
 	}
 	return s.sweepQueue[0], true
+}
+
+// HasPendingSweep reports whether the replica has yet to sweep some key of span.
+func (s *State) HasPendingSweep(span kv.Span) bool {
+	return slices.ContainsFunc(s.sweepQueue, span.Overlaps)
 }
 
 // AdvanceSweep records that the span of GetNextSweep is swept below resumeKey, or entirely if resumeKey is nil.
