@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newExpiryCommand(), newIdleCommand(),
 		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newActionsCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(), newResumeCommand(),
-		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newLargeDataCommand(), newWorkerCommand())
+		newMatchCommand(), newOracleCommand(), newShapesCommand(), newIndexesCommand(), newLargeDataCommand(), newWorkerCommand(),
+		newSampleCommand(), newTimeTableCommand())
 	return root
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
@@ -170,14 +171,9 @@ func (n *node) update(values map[string]float64) {
 // Scrape returns each counter and gauge of a node, summed over its labels. Table sizes are also
 // returned by kind, as "name/kind".
 func (m *Monitor) Scrape(ctx context.Context, endpoint Endpoint) (map[string]float64, error) {
-	body, err := m.fetch(ctx, endpoint.URL+"/metrics")
+	families, err := FetchFamilies(ctx, endpoint.URL, m.adminToken)
 	if err != nil {
 		return nil, err
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(strings.NewReader(string(body)))
-	if err != nil {
-		return nil, fmt.Errorf("parse the metrics of %s: %w", endpoint.URL, err)
 	}
 	values := map[string]float64{}
 	for name, family := range families {
@@ -211,12 +207,26 @@ func (m *Monitor) Verify(ctx context.Context) error {
 	return nil
 }
 
-func (m *Monitor) fetch(ctx context.Context, source string) ([]byte, error) {
+// FetchFamilies returns the metrics of the node at baseURL.
+func FetchFamilies(ctx context.Context, baseURL, adminToken string) (map[string]*dto.MetricFamily, error) {
+	body, err := fetch(ctx, baseURL+"/metrics", adminToken)
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(string(body)))
+	if err != nil {
+		return nil, fmt.Errorf("parse the metrics of %s: %w", baseURL, err)
+	}
+	return families, nil
+}
+
+func fetch(ctx context.Context, source, adminToken string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+m.adminToken)
+	request.Header.Set("Authorization", "Bearer "+adminToken)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err

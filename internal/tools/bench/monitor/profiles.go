@@ -46,7 +46,7 @@ func (m *Monitor) downloadFromAll(ctx context.Context, timeout time.Duration, ur
 		nodeCounts[role]++
 		path := filepath.Join(directory, fmt.Sprintf("%s-%d.%s", role, nodeCounts[role], extension))
 		downloads.Go(func() {
-			body, err := m.fetch(ctx, endpoint.URL+urlPath)
+			body, err := fetch(ctx, endpoint.URL+urlPath, m.adminToken)
 			if err == nil {
 				err = os.WriteFile(path, body, 0o600)
 			}
