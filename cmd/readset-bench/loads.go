@@ -11,7 +11,7 @@ import (
 	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
-const capacityUsage = "commits/s that the cluster carries with this scale's subscriptions (default: this scale's own rate)"
+const capacityUsage = "commits/s that the cluster carries with this scale's subscriptions"
 
 func newCommitsCommand() *cobra.Command {
 	options := scenario.RateOptions{Options: scenario.Options{Scale: 0.1}}
@@ -74,7 +74,9 @@ func newOverloadCommand() *cobra.Command {
 			return report, err
 		})
 	flags := command.Flags()
-	flags.Float64Var(&options.Capacity, "capacity", 0, capacityUsage)
+	flags.Float64Var(&options.Capacity, "capacity", 0, capacityUsage+" (default: measured before each load)")
+	flags.BoolVar(&options.MultipliesChurn, "multiply-churn", false, "also multiply the rate at which subscriptions are replaced")
+	flags.BoolVar(&options.DrainsBacklog, "drain", false, "require an answer to every mutation within --settle-timeout, instead of abandoning the backlog")
 	flags.Float64SliceVar(&options.Factors, "factors", []float64{0.5, 1, 1.5, 2, 3, 5}, "multiples of the capacity to offer")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "measured time of each load")
 	flags.StringVar(&svgPath, "svg", "", "draw goodput and push delay to this file")
@@ -86,7 +88,7 @@ func newStepCommand() *cobra.Command {
 	command := newScenarioCommand("step", "Measure the time to normal latency after a step from no load", &options.Options,
 		func(ctx context.Context) (*scenario.StepReport, error) { return scenario.RunStep(ctx, options) })
 	flags := command.Flags()
-	flags.Float64Var(&options.Capacity, "capacity", 0, capacityUsage)
+	flags.Float64Var(&options.Capacity, "capacity", 0, capacityUsage+" (default: this scale's own rate)")
 	flags.Float64Var(&options.Factor, "factor", 0.7, "multiple of the capacity to offer")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "measured time after the step")
 	return command

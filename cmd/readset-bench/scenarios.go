@@ -75,7 +75,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 0, "after one round of faults, inject them in random order until this time has passed")
 	flags.DurationVar(&options.FaultDuration, "hold", 5*time.Second, "how long each fault lasts")
 	flags.StringVar(&options.HAProxyAlgorithm, "haproxy", "", "give clients one URL, served by the program haproxy with this balance algorithm, such as leastconn or roundrobin")
-	flags.Float64Var(&options.OverloadFactor, "overload-factor", 3, "multiplies the load during the fault overload")
+	flags.Float64Var(&options.OverloadFactor, "overload-factor", 2, "multiple of the measured capacity to offer in an overload")
 	flags.Float64Var(&options.Slow.CPUFraction, "slow-cpu", 0.25, "fraction of its earlier CPU use that a slow node keeps")
 	flags.Float64Var(&options.Slow.MegabitsPerSecond, "slow-link", 8, "Mbit/s of a slow link, each way")
 	flags.Float64Var(&options.Slow.LossFraction, "packet-loss", 0.1, "fraction of the packets that a lossy link drops, each way")

@@ -161,6 +161,11 @@ func (p *Pool) SetLoad(ctx context.Context, load Load) error {
 	return p.broadcast(ctx, "SetLoad", load)
 }
 
+// ResetSockets makes all clients reconnect at once.
+func (p *Pool) ResetSockets(ctx context.Context) error {
+	return p.broadcast(ctx, "ResetSockets", None{})
+}
+
 // OpenHerd returns once every subscription of the herd has a result.
 func (p *Pool) OpenHerd(ctx context.Context, herd Herd) error {
 	return p.broadcast(ctx, "OpenHerd", herd)
@@ -193,6 +198,8 @@ func (p *Pool) ReadTotals(ctx context.Context) (sum Totals, err error) {
 		sum.Retries += totals.Retries
 		sum.Dials += totals.Dials
 		sum.SocketLosses += totals.SocketLosses
+		sum.Departures += totals.Departures
+		sum.CommittedMutations += totals.CommittedMutations
 		sum.PendingMutations += totals.PendingMutations
 		sum.CPUTime += totals.CPUTime
 	}

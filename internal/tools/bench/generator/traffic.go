@@ -61,6 +61,9 @@ func (w *Worker) sendMutation(sender *user, mutation workload.Mutation, schedule
 			w.unknownOutcomes = append(w.unknownOutcomes, unknownOutcome{record, sender.mutator, answer.RequestID})
 			w.mutex.Unlock()
 		}
+		if answer.Timestamp != 0 {
+			w.commitCount.Add(1)
+		}
 		w.pendingCount.Add(-1)
 	})
 }
@@ -81,7 +84,11 @@ func (w *Worker) runChurn(ctx context.Context, district int, subscriptions []*su
 	meanGap := float64(workload.MeanSubscriptionLifetime) / float64(len(subscriptions))
 	timer := time.NewTimer(0)
 	for at := w.getTime(); ; {
-		at += time.Duration(random.ExpFloat64() * meanGap / w.load.Load().RateFactor)
+		gap, load := random.ExpFloat64()*meanGap, w.load.Load()
+		if !load.HasNominalChurn {
+			gap /= load.RateFactor
+		}
+		at += time.Duration(gap)
 		if !w.sleepUntil(ctx, timer, at) {
 			return
 		}

@@ -70,6 +70,8 @@ func (u *user) HandleSocketLoss(isFailback bool) {
 	u.record.LossTimes = append(u.record.LossTimes, now)
 	if isFailback {
 		u.record.FailbackTimes = append(u.record.FailbackTimes, now)
+	} else {
+		u.worker.departureCount.Add(1)
 	}
 }
 

@@ -68,6 +68,8 @@ type Config struct {
 type Load struct {
 	// RateFactor multiplies the rates of mutations and of subscription churn.
 	RateFactor float64
+	// HasNominalChurn exempts the churn from RateFactor.
+	HasNominalChurn bool
 	// GivesUpWhenRefused makes users abandon a mutation that is refused for overload.
 	GivesUpWhenRefused bool
 }
@@ -76,6 +78,8 @@ type Load struct {
 type Totals struct {
 	ReceivedBytes, ChangedResults, Retries int64
 	Dials, SocketLosses                    int64
+	Departures                             int64 // the SocketLosses that were no failback
+	CommittedMutations                     int64 // answered with a timestamp
 	PendingMutations                       int64 // at present
 	CPUTime                                time.Duration
 }
@@ -107,6 +111,8 @@ type Worker struct {
 	load            atomic.Pointer[Load]
 	pendingCount    atomic.Int64
 	socketLossCount atomic.Int64
+	departureCount  atomic.Int64
+	commitCount     atomic.Int64
 	sharedSenders   []*user
 	stopTraffic     func() // returns once no more is scheduled
 	herdUsers       []*user
@@ -277,6 +283,12 @@ func (w *Worker) SetLoad(load Load, _ *None) error {
 	return nil
 }
 
+// ResetSockets resets every socket of the worker's clients.
+func (w *Worker) ResetSockets(_ None, _ *None) error {
+	w.counters.ResetSockets()
+	return nil
+}
+
 // OpenHerd connects the worker's share of the herd, and waits for its first results.
 func (w *Worker) OpenHerd(herd Herd, _ *None) (err error) {
 	var plans []workload.User
@@ -348,6 +360,7 @@ func (w *Worker) ReadTotals(_ None, totals *Totals) error {
 	*totals = Totals{
 		ReceivedBytes: w.counters.ReceivedBytes.Load(), ChangedResults: w.counters.ChangedResults.Load(),
 		Retries: w.counters.Retries.Load(), Dials: w.counters.Dials.Load(), SocketLosses: w.socketLossCount.Load(), PendingMutations: w.pendingCount.Load(),
+		Departures: w.departureCount.Load(), CommittedMutations: w.commitCount.Load(),
 		CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 	}
 	return nil

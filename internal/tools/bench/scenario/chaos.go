@@ -43,7 +43,7 @@ type ChaosOptions struct {
 	Duration time.Duration
 	// FaultDuration is how long a fault lasts.
 	FaultDuration  time.Duration
-	OverloadFactor float64
+	OverloadFactor float64 // of the capacity
 	Slow           SlowOptions
 	// HAProxyAlgorithm, unless it is empty, puts HAProxy between the clients and the servers. See testbed.Cluster.StartHAProxy.
 	HAProxyAlgorithm string
@@ -97,6 +97,10 @@ type FaultReport struct {
 	ReconnectsPerClientHour float64 `json:"reconnectsPerClientHour"` // 0 but for slow clients
 	// GeneratorLag is the longest delay in sending a mutation. A long one shows that the machine itself stalled.
 	GeneratorLag Milliseconds `json:"generatorLagMaxMs"`
+	// Overload covers the time in which more than the capacity was offered.
+	Overload *Figures `json:"overload,omitempty"`
+	// TimeToNormal runs from the end of a fault of a busy cluster; see StepReport.TimeToNormal.
+	TimeToNormal Milliseconds `json:"timeToNormalMs,omitempty"`
 }
 
 // chaos is the state of a chaos run.
@@ -107,6 +111,7 @@ type chaos struct {
 	injections  []*injection
 	backups     []testbed.Backup
 	steadyIndex int
+	capacity    float64 // in commits per second; 0 until a fault needs it
 }
 
 // injection is one execution of a fault.
@@ -120,9 +125,9 @@ type injection struct {
 	whole        period
 	recovery     time.Duration
 	missedBounds []string
-	// isolation is the part of a majority loss after the failovers, and afterOverload is the period that
-	// starts 10 s after an overload. Each is nil for other faults.
-	isolation, afterOverload *period
+	// isolation is the part of a majority loss after the failovers, and nil for other faults.
+	isolation *period
+	loadPeriods
 }
 
 // RunChaos injects faults under the dispatch load. With Options.URLs it only records and checks, while
@@ -242,6 +247,12 @@ func (c *chaos) observeExternalFaults(ctx context.Context) (err error) {
 }
 
 func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
+	if fault.needsCapacity && c.capacity == 0 {
+		c.capacity, err = c.measureCapacity(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	i := &injection{chaos: c, fault: fault}
 	var faultErr error
 	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
@@ -337,10 +348,7 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 		report.requireAtMost(name+"push delay of unaffected queries", result.UnaffectedPushDelay.Max, checker.MaxPushDelay)
 		report.requireAtMost(name+"p99 push delay of unaffected queries", result.UnaffectedPushDelay.P99, 2*time.Duration(report.SteadyPushDelayP99))
 	}
-	if i.afterOverload != nil {
-		delivery := findings.Windows[i.afterOverload.windowIndex].MergeClasses(includeAll).Delivery
-		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, NormalLatency)
-	}
+	i.evaluateLoad(findings, name, &result, &report.Verdict)
 	// A client's own link would delay the notice too.
 	if count := statistics.UnannouncedDelayCount; count > 0 && !i.fault.slowsClients {
 		i.missedBounds = append(i.missedBounds, fmt.Sprintf("%d updates were over 4 s late with no notice of staleness", count))
@@ -376,6 +384,13 @@ func (r *ChaosReport) WriteText(output io.Writer) {
 			}
 		}
 	})
+	for _, fault := range r.Faults {
+		if fault.Overload != nil {
+			printLine(output, "%s: %.0f commits/s, push delay p99 %s ms", fault.Name, fault.Overload.GoodputPerSecond, fault.Overload.PushDelay.P99)
+		} else if fault.TimeToNormal != 0 {
+			printLine(output, "%s: normal latency after %s ms", fault.Name, fault.TimeToNormal)
+		}
+	}
 	if len(r.Faults) == 1 {
 		printLine(output, "")
 		writeTimeline(output, r.Timeline)

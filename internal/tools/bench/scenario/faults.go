@@ -10,18 +10,13 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/tools/bench/checker"
-	"github.com/readset/readset/internal/tools/bench/generator"
 	"github.com/readset/readset/internal/tools/bench/target"
 	"github.com/readset/readset/internal/tools/bench/testbed"
 	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
-const (
-	// overloadRecoveryPeriod is the time after an overload within which latency must be normal again.
-	overloadRecoveryPeriod = 10 * time.Second
-	// grownNodeCount is the number of storage nodes that the fault "grow" adds.
-	grownNodeCount = 3
-)
+// grownNodeCount is the number of storage nodes that the fault "grow" adds.
+const grownNodeCount = 3
 
 // fault is something that perform does to the cluster and then undoes.
 type fault struct {
@@ -35,6 +30,9 @@ type fault struct {
 	failsServer       bool // its clients must be served by another within resumeBound of the injection
 	cutsLinks         bool // or impairs them
 	failsZone         bool
+	// needsCapacity marks a fault under a load near or above the capacity. With addsFault it does more than overload the
+	// cluster, and with endsSockets that makes clients reconnect.
+	needsCapacity, addsFault, endsSockets bool
 	// These replace the time limit of P4 with the bounds of evaluateSlowFault.
 	slowsNode, slowsClients bool
 	isOptional              bool // changes the cluster or takes long, so it runs only when named
@@ -80,7 +78,13 @@ var faults = []fault{
 	{name: "lose-majority", perform: (*injection).loseMajority, allowsLateUpdates: true},
 	{name: "split-and-move", perform: (*injection).splitAndMove, boundsOutage: true},
 	{name: "rolling-restart", perform: (*injection).restartSequentially, boundsOutage: true},
-	{name: "overload", perform: (*injection).overload, allowsLateUpdates: true},
+	{name: "overload", perform: newOverloadInjector(nil), allowsLateUpdates: true, needsCapacity: true},
+
+	newLoadFault("overload-kill-storage", newOverloadInjector(newKillInjector(anyStorageNode)), false),
+	newLoadFault("overload-kill-server", newOverloadInjector(newKillInjector(busiestServer)), true),
+	newLoadFault("overload-reset-sockets", newOverloadInjector((*injection).resetSockets), true),
+	newLoadFault("busy-reset-sockets", newBusyInjector((*injection).resetSockets), true),
+	newLoadFault("busy-pause-all", newBusyInjector((*injection).pauseAll), false),
 
 	{name: "slow-cpu-server", perform: newCPUThrottler(busiestServer), slowsNode: true, isOptional: true},
 	{name: "slow-cpu-storage", perform: newCPUThrottler(anyStorageNode), slowsNode: true, isOptional: true},
@@ -118,6 +122,7 @@ func ListFaults() []string {
 var faultSets = map[string]func(fault) bool{
 	"default":   func(f fault) bool { return !f.isOptional },
 	"minority":  func(f fault) bool { return f.boundsOutage && !f.isOptional },
+	"load":      func(f fault) bool { return f.needsCapacity },
 	"slow-node": func(f fault) bool { return f.slowsNode },
 }
 
@@ -418,22 +423,6 @@ func (i *injection) restartSequentially(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// overload multiplies the load. Users give up mutations that are refused meanwhile; if they retried
-// for ever, the offered load would not end with the fault.
-func (i *injection) overload(ctx context.Context) error {
-	i.addDetail("%g times the load", i.options.OverloadFactor)
-	err := errors.Join(
-		i.pool.SetLoad(ctx, generator.Load{RateFactor: i.options.OverloadFactor, GivesUpWhenRefused: true}), sleep(ctx, 2*i.options.FaultDuration),
-		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1, GivesUpWhenRefused: true}), sleep(ctx, overloadRecoveryPeriod),
-		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1}))
-	if err != nil {
-		return err
-	}
-	afterOverload, err := i.measureSteadyPeriod(ctx, steadyDuration)
-	i.afterOverload = &afterOverload
-	return err
 }
 
 func (i *injection) grow(ctx context.Context) error {

@@ -18,6 +18,7 @@ type Figures struct {
 	GeneratorLag     Latency `json:"generatorLag"`
 	RefusalCount     int64   `json:"refusalCount"` // attempts that had to be retried
 	ReconnectCount   int64   `json:"reconnectCount"`
+	DepartureCount   int64   `json:"departureCount"` // reconnects other than returns to the preferred server
 
 	StorageCPUCores            float64 `json:"storageCpuCores"`
 	SubscriptionServerCPUCores float64 `json:"subscriptionServerCpuCores"`
@@ -32,6 +33,7 @@ func (p period) makeFigures(findings *checker.Findings) Figures {
 		Answer: summarize(all.Answer), Delivery: summarize(all.Delivery),
 		PushDelay: summarize(statistics.PushDelay), GeneratorLag: summarize(statistics.GeneratorLag),
 		RefusalCount: after.totals.Retries - before.totals.Retries, ReconnectCount: after.totals.SocketLosses - before.totals.SocketLosses,
+		DepartureCount:             after.totals.Departures - before.totals.Departures,
 		StorageCPUCores:            divide(after.usage.Storage.CPUSeconds-before.usage.Storage.CPUSeconds, seconds),
 		SubscriptionServerCPUCores: divide(after.usage.Servers.CPUSeconds-before.usage.Servers.CPUSeconds, seconds),
 		GeneratorCPUCores:          divide((after.totals.CPUTime - before.totals.CPUTime).Seconds(), seconds),

@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -204,10 +205,14 @@ func (v *Verdict) requireAtMost(name string, actual Milliseconds, bound time.Dur
 
 // GetFailure implements Report.
 func (v *Verdict) GetFailure() error {
-	if v.ViolationCount > 0 || len(v.MissedBounds) > 0 {
-		return fmt.Errorf("%d violations and %d missed bounds", v.ViolationCount, len(v.MissedBounds))
+	if v.ViolationCount == 0 && len(v.MissedBounds) == 0 {
+		return nil
 	}
-	return nil
+	message := fmt.Sprintf("%d violations and %d missed bounds", v.ViolationCount, len(v.MissedBounds))
+	for _, rule := range slices.Sorted(maps.Keys(v.Violations)) {
+		message += fmt.Sprintf("; %s: %d", rule, v.Violations[rule].Count)
+	}
+	return errors.New(message)
 }
 
 func (v *Verdict) writeText(output io.Writer) {

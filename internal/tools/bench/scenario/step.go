@@ -80,16 +80,16 @@ func RunStep(ctx context.Context, options StepOptions) (*StepReport, error) {
 			First: first.makeFigures(findings), Later: later.makeFigures(findings),
 			Timeline: r.makeTimeline(findings, first.start.at, later.end.at-time.Second),
 		}
-		report.TimeToNormal = findTimeToNormal(report.Timeline)
+		report.TimeToNormal = findTimeToNormal(report.Timeline, NormalLatency)
 		report.requireAtMost("time to normal latency", report.TimeToNormal, stepBound)
 		report.requireAtMost("later delivery p99", report.Later.Delivery.P99, NormalLatency)
 		return report, nil
 	})
 }
 
-func findTimeToNormal(timeline []Second) Milliseconds {
+func findTimeToNormal(timeline []Second, normalLatency time.Duration) Milliseconds {
 	isAbnormal := func(second Second) bool {
-		return second.Commits == 0 || time.Duration(second.DeliveryP99) > NormalLatency || time.Duration(second.MaxAnswer) > OverloadedLatency
+		return second.Commits == 0 || time.Duration(second.DeliveryP99) > normalLatency || time.Duration(second.MaxAnswer) > OverloadedLatency
 	}
 	for start := 0; start+normalSecondCount <= len(timeline); start++ {
 		if !slices.ContainsFunc(timeline[start:start+normalSecondCount], isAbnormal) {

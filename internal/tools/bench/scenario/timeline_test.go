@@ -23,8 +23,8 @@ func TestOnlyOneLatePeriodIsTolerated(t *testing.T) {
 }
 
 func TestLatencyIsNormalAfterThreeNormalSeconds(t *testing.T) {
-	assert.Zero(t, findTimeToNormal(makeTestTimeline(10, 10, 10, 200)))
-	assert.Equal(t, 3000.0, findTimeToNormal(makeTestTimeline(900, 10, 200, 10, 10, 10)).ToFloat())
-	assert.Equal(t, math.Inf(1), findTimeToNormal(makeTestTimeline(10, 10, 200, 10, 10)).ToFloat())
-	assert.Equal(t, math.Inf(1), findTimeToNormal(make([]Second, 10)).ToFloat(), "seconds without a commit")
+	assert.Zero(t, findTimeToNormal(makeTestTimeline(10, 10, 10, 200), NormalLatency))
+	assert.Equal(t, 3000.0, findTimeToNormal(makeTestTimeline(900, 10, 200, 10, 10, 10), NormalLatency).ToFloat())
+	assert.Equal(t, math.Inf(1), findTimeToNormal(makeTestTimeline(10, 10, 200, 10, 10), NormalLatency).ToFloat())
+	assert.Equal(t, math.Inf(1), findTimeToNormal(make([]Second, 10), NormalLatency).ToFloat(), "seconds without a commit")
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -21,6 +22,20 @@ type Counters struct {
 	ChangedResults atomic.Int64 // labels that came with a new value
 	Dials          atomic.Int64
 	Retries        atomic.Int64 // attempts of mutations that failed with a retryable error
+
+	openSockets sync.Map // of *countingSocket
+}
+
+// ResetSockets ends all sockets that Dial has opened with a TCP reset, as the restart of a load balancer does.
+func (c *Counters) ResetSockets() {
+	var sockets []*countingSocket // listed first, since clients dial again at once
+	for socket := range c.openSockets.Range {
+		sockets = append(sockets, socket.(*countingSocket))
+	}
+	for _, socket := range sockets {
+		_ = socket.Conn.(*net.TCPConn).SetLinger(0) // both fail only if the socket has been closed since
+		_ = socket.Close()
+	}
 }
 
 // Dial opens a connection whose reads count in ReceivedBytes.
@@ -30,7 +45,9 @@ func (c *Counters) Dial(ctx context.Context, network, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	return &countingSocket{Conn: socket, counters: c}, nil
+	counted := &countingSocket{Conn: socket, counters: c}
+	c.openSockets.Store(counted, nil)
+	return counted, nil
 }
 
 // newDialer spreads the sockets to a loopback server over many source addresses. Once one address has
@@ -65,4 +82,9 @@ func (s *countingSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	s.counters.ReceivedBytes.Add(int64(count))
 	return count, err
+}
+
+func (s *countingSocket) Close() error {
+	s.counters.openSockets.Delete(s)
+	return s.Conn.Close()
 }
