@@ -35,7 +35,7 @@ func (p *Pool) moveOverdueJobs(now time.Duration) {
 		if oldest.leaf.getJobDelay(now) < MaxWaitTime {
 			return
 		}
-		job := oldest.leaf.popJob()
+		job := oldest.leaf.takeJob()
 		p.releaseLeaf(oldest.leaf, now)
 		p.classes[overdue].appendJob(job, now)
 	}

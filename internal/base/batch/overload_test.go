@@ -63,3 +63,19 @@ func TestSlowFunctionsOfACallerDelayNoneOfItsReads(t *testing.T) {
 		require.Equal(t, 1, reads.getStatistics().endedCount)
 	})
 }
+
+// The delay tells other servers' clients that this server has no spare capacity.
+func TestRefusalsDoNotHideTheDelayOfAdmission(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		(&workload{pool: pool, route: Route{Class: Update}, computeTime: time.Millisecond}).addJobs(5000)
+		sleepFor(2 * maxUpdateDelay) // which stops admission
+		callers := make([]Flow, 10)
+		for range 2 {
+			for index := range callers {
+				(&workload{pool: pool, route: Route{Class: Mutation, Caller: &callers[index]}}).addJobs(1)
+			}
+			sleepFor(MaxWaitTime * 3 / 4)
+		}
+		require.GreaterOrEqual(t, pool.GetAdmission().Delay, MaxWaitTime/2)
+	})
+}

@@ -157,14 +157,22 @@ func (q *queue) popJob() queuedJob {
 	if jobs := q.jobs.GetElements(); q.isCaller && q.lastJobNumber == 0 {
 		q.lastJobNumber = jobs[len(jobs)-1].number
 	}
-	job := q.jobs.Pop()
-	for ; q != nil; q = q.parent {
+	for node := q; node != nil; node = node.parent {
 		// A caller has no debt. A round of callers can take a second, and a worker that the operating system has preempted
 		// would cost its caller several rounds.
-		if q.isCaller && !q.isInTurn {
-			q.credit = q.turnTime
+		if node.isCaller && !node.isInTurn {
+			node.credit = node.turnTime
 		}
-		q.queuedCount, q.activeCount, q.isInTurn = q.queuedCount-1, q.activeCount+1, true
+		node.isInTurn = true
+	}
+	return q.takeJob()
+}
+
+// takeJob is popJob without the start of a turn.
+func (q *queue) takeJob() queuedJob {
+	job := q.jobs.Pop()
+	for ; q != nil; q = q.parent {
+		q.queuedCount, q.activeCount = q.queuedCount-1, q.activeCount+1
 		if q.queuedCount == 0 {
 			q.unlink()
 		}
