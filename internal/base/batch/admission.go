@@ -52,10 +52,7 @@ func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
 		return hasCapacity // at the lowest target, since nothing else keeps first runs from delaying updates
 	}
 	isAdmitted := hasCapacity && p.getUpdateDelay(now) <= maxUpdateDelay
-	window.hasBacklog = window.hasBacklog || !isAdmitted
-	if hasCapacity && !isAdmitted {
-		window.isBusy, p.busyTime = true, now
-	}
+	window.hasBacklog, window.isBusy = window.hasBacklog || !isAdmitted, window.isBusy || hasCapacity && !isAdmitted
 	return isAdmitted
 }
 
@@ -119,15 +116,6 @@ func (p *Pool) GetRouteDelay(route Route) time.Duration {
 		parent = parent.findChild(route.Caller.Parent)
 	}
 	return max(delay, parent.getTurnDelay(now), parent.findChild(route.Caller).getJobDelay(now))
-}
-
-// WasBusy reports whether late updates have kept a mutation from starting within the last duration. The processors are then
-// what limits the commits.
-func (p *Pool) WasBusy(duration time.Duration) bool {
-	now := p.host.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.busyTime != 0 && now-p.busyTime <= duration
 }
 
 // Admission is the state of a Pool's new work.

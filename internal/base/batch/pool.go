@@ -63,7 +63,6 @@ type Pool struct {
 	jobCount    uint64                  // ever queued
 	expiring    fifo.Queue[expiringJob] // oldest first
 	windows     [newWorkClassCount]window
-	busyTime    time.Duration // see WasBusy
 	yieldTime   time.Duration // when the current yieldInterval begins
 	busy        []*Worker
 	idle        []*Worker       // the last is woken first, since its stack is still cached
