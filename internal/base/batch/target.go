@@ -7,6 +7,9 @@ const (
 	// commits time out. Their retries would lengthen it further.
 	minTargetPeriodCount = 4
 	maxTargetPeriodCount = 10
+	// A duration that a drain has not removed is no queue. The upper bound is then pathHeadroom above it, up to maxPathPeriodCount.
+	pathHeadroom       = 100 * time.Millisecond
+	maxPathPeriodCount = 24
 	// A window with a lasting backlog has the lowest target for the first drainTime of each drainInterval of the wall clock.
 	drainInterval = 6 * time.Second
 	drainTime     = time.Second
@@ -26,6 +29,7 @@ const (
 type target struct {
 	wallClockOffset time.Duration // from the pool's clock
 	base            time.Duration
+	path            time.Duration // the duration at the end of the last drain, or the lowest since
 	// backlogTime is how long the backlog has lasted since it gave a base, or 0.
 	backlogTime time.Duration
 	// periodCount follows the base by one in each period, since a window that grew at once would send a burst.
@@ -59,7 +63,7 @@ func (t *target) beginPeriod(period int64, openCount int, hadBacklog, wasBusy bo
 	if t.successCount > 1 { // the last duration stays during a stall
 		t.successCount, t.periodSum = t.successCount*3/4, t.periodSum*3/4
 	}
-	t.base = min(t.base, 2*duration)
+	t.base, t.path = min(t.base, 2*duration), min(t.path, duration)
 	if wasBusy {
 		t.roundBusyTime += windowPeriod
 	}
@@ -67,14 +71,26 @@ func (t *target) beginPeriod(period int64, openCount int, hadBacklog, wasBusy bo
 	switch phase := (time.Duration(period)*windowPeriod + t.wallClockOffset) % drainInterval; {
 	case phase < windowPeriod && t.backlogTime >= MaxWaitTime && max(duration, t.base) > drainedDuration:
 		const minTarget = minTargetPeriodCount * windowPeriod
-		t.drainSize = max(minWindowSize, int(time.Duration(openCount)*minTarget/max(duration, minTarget)))
+		minSize := minWindowSize
+		if duration > maxTargetPeriodCount*windowPeriod && duration < maxPathPeriodCount*windowPeriod {
+			minSize /= 2 // the smallest windows may be what fills the queue
+		}
+		t.drainSize = max(minSize, int(time.Duration(openCount)*minTarget/max(duration, minTarget)))
 		t.base, t.drainPeriod, t.successCount, t.periodSum = 0, period, 0, 0
 	case phase >= drainTime && t.drainSize > 0:
-		if t.drainSize, t.base = 0, duration; duration <= drainedDuration {
+		t.drainSize, t.base, t.path = 0, duration, duration
+		if duration <= drainedDuration {
 			t.base = (duration + headroomOffset + windowPeriod/4) / 2 // a target that only keeps the window's size
 		}
 	}
-	t.periodCount = min(t.getPeriodCount()+1, int64((2*t.base-headroomOffset)/windowPeriod), maxTargetPeriodCount)
+	t.periodCount = min(t.getPeriodCount()+1, int64((2*t.base-headroomOffset)/windowPeriod), t.getMaxPeriodCount())
+}
+
+func (t *target) getMaxPeriodCount() int64 {
+	if t.path <= drainedDuration {
+		return maxTargetPeriodCount
+	}
+	return min(int64((t.path+pathHeadroom)/windowPeriod), maxPathPeriodCount)
 }
 
 func (t *target) continueRound(duration time.Duration, hadBacklog bool) {

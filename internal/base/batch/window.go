@@ -35,7 +35,7 @@ type window struct {
 	recentSize            int // the size at the end of the last period, shrunk
 	// By the period in which they began, and that in which they ended.
 	opened [maxExpiryPeriodCount]int
-	ended  [maxTargetPeriodCount + 1]int
+	ended  [maxPathPeriodCount + 1]int
 }
 
 // Permit is one unit of new work in progress.

@@ -24,7 +24,8 @@ type windowModel struct {
 }
 
 type windowModelResult struct {
-	refusalCount int
+	refusalCount    int
+	lastRefusalTime time.Duration
 	// These leave out the first modelWarmupTime.
 	goodputFraction                         float64 // of the capacity
 	meanQueueDelay, maxQueueDelay, meanWait time.Duration
@@ -57,6 +58,7 @@ func (m windowModel) run() (result windowModelResult) {
 			s.arrivalTimes = append(s.arrivalTimes, slices.Repeat([]time.Duration{now}, random.IntN(2*m.offeredRate/1000+1))...)
 			for ; len(s.arrivalTimes) > 0 && now-s.arrivalTimes[0] >= MaxWaitTime; s.arrivalTimes = s.arrivalTimes[1:] {
 				result.refusalCount++
+				result.lastRefusalTime = now
 			}
 			for ; len(s.arrivalTimes) > 0 && s.window.hasCapacity(clock, 0); s.arrivalTimes = s.arrivalTimes[1:] {
 				idleTime = max(idleTime, now) + time.Duration(slowdown*float64(time.Second)/float64(m.capacity))
@@ -121,7 +123,15 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 	}
 }
 
-// See journal/bugs/admission-limits-long-paths.md.
+func TestLongPathCarriesItsLoadOnceADrainHasMeasuredIt(t *testing.T) {
+	for _, delay := range []time.Duration{260 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond} {
+		result := windowModel{serverCount: 2, offeredRate: 4000, capacity: 16000, getPathDelay: delayAfterOneSecond(delay)}.run()
+		require.Less(t, result.lastRefusalTime, 2*drainInterval, "delay %v", delay)
+		require.Less(t, result.meanWait, 150*time.Millisecond, "delay %v", delay)
+	}
+}
+
+// The refusals precede the first drain. See journal/bugs/admission-limits-long-paths.md.
 func TestKnownIssueLongPathCausesRefusalsBelowTheCapacity(t *testing.T) {
 	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -147,7 +157,7 @@ func runOverloadModels(t *testing.T, delay time.Duration, serverCounts []int, ch
 func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
 	for _, delay := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 130 * time.Millisecond, 150 * time.Millisecond, 200 * time.Millisecond} {
 		serverCounts := []int{1, 3, 12}
-		if delay == 200*time.Millisecond { // one server is in TestKnownIssueOverloadOnALongPathLosesGoodput
+		if delay == 200*time.Millisecond { // one server is in TestOverloadOnALongPathKeepsItsGoodput
 			serverCounts = serverCounts[1:]
 		}
 		runOverloadModels(t, delay, serverCounts, func(t *testing.T, fraction float64) {
@@ -156,19 +166,26 @@ func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
 	}
 }
 
+const minLongPathGoodputFraction = 0.85
+
+func TestOverloadOnALongPathKeepsItsGoodput(t *testing.T) {
+	requireGoodput := func(t *testing.T, fraction float64) { require.GreaterOrEqual(t, fraction, minLongPathGoodputFraction) }
+	runOverloadModels(t, 200*time.Millisecond, []int{1}, requireGoodput)
+	runOverloadModels(t, 300*time.Millisecond, []int{3, 12}, requireGoodput)
+}
+
 // See journal/bugs/admission-limits-long-paths.md.
 func TestKnownIssueOverloadOnALongPathLosesGoodput(t *testing.T) {
-	const expectedFraction = 0.85
 	for _, path := range []struct {
 		delay        time.Duration
 		serverCounts []int
 		minFraction  float64 // a lower goodput is a further regression
-	}{{200 * time.Millisecond, []int{1}, 0.84}, {300 * time.Millisecond, []int{1, 3, 12}, 0.2}} {
+	}{{300 * time.Millisecond, []int{1}, 0.75}, {400 * time.Millisecond, []int{1, 3, 12}, 0.65}} {
 		runOverloadModels(t, path.delay, path.serverCounts, func(t *testing.T, fraction float64) {
 			require.Greater(t, fraction, path.minFraction)
 			var violation error
-			if fraction < expectedFraction {
-				violation = fmt.Errorf("the goodput is %.3f of the capacity, expected at least %v", fraction, expectedFraction)
+			if fraction < minLongPathGoodputFraction {
+				violation = fmt.Errorf("the goodput is %.3f of the capacity, expected at least %v", fraction, minLongPathGoodputFraction)
 			}
 			knownissue.ExpectFailure(t, violation)
 		})
