@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} continues no finished full backup, so recent times cannot be restored yet."
       - alert: ReadsetClockStep
-        expr: abs(readset_storage_oracle_clock_error_seconds) > 300
+        expr: abs(readset_storage_oracle_clock_error_seconds) > 10
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -150,7 +150,7 @@ func TestClockStepExpiresNoLaterRequest(t *testing.T) {
 	const retention = 3 * time.Second
 	for name, duration := range map[string]time.Duration{"between sweeps": time.Second, "across sweeps": 5 * retention} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, 3, storage.Tuning{VersionRetention: retention}, func(c *testCluster) {
+			runCluster(t, 3, storage.Tuning{VersionRetention: retention, FollowsClockSteps: true}, func(c *testCluster) {
 				writeFor := func(duration, clockOffset time.Duration) {
 					for _, node := range c.nodes {
 						node.ClockOffset = clockOffset

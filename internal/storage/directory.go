@@ -84,7 +84,7 @@ func (s *directoryService) receive(to wire.Requester, message *wire.Message) {
 		case report == nil:
 			answer := s.directory.AnswerStatusRequest(newest.GetTimestamp(), s.Host.Now())
 			if status := answer.GetStatus(); status != nil {
-				status.ClockErrorMillis = s.OracleServer.GetClockError().Milliseconds()
+				status.ClockErrorMillis, status.SkippedTo = s.OracleServer.GetClockError().Milliseconds(), s.OracleServer.GetSkippedTo()
 			}
 			s.Reply(to, answer)
 		case s.directory.ReceiveReport(to.Address, report, s.Host.Now()):

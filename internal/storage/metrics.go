@@ -82,7 +82,7 @@ func (*metrics) registerGauges(registerer prometheus.Registerer, e *actor.Enviro
 		Name: metricPrefix + "cluster_version", Help: "The cluster version, as far as this node knows.",
 	}, func() float64 { return float64(e.GetClusterInfo().GetClusterVersion()) }))
 	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: metricPrefix + "oracle_clock_error_seconds", Help: "How far the time of day is ahead of the oracle, on its leader in a cluster whose rows expire; otherwise 0.",
+		Name: metricPrefix + "oracle_clock_error_seconds", Help: "How far the time of day is ahead of the oracle, on its leader; otherwise 0.",
 	}, func() float64 { return e.OracleServer.GetClockError().Seconds() }))
 	holdSeconds := prometheus.NewDesc(metricPrefix+"frontier_hold_seconds", "How far the oldest holds keep a frontier behind.", []string{"region", "reason", "transaction"}, nil)
 	registerer.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {

@@ -149,6 +149,7 @@ func (n *Node) connectComponents() {
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
+		GetTimestamp:  func() uint64 { return n.Clock.GetStamp().GetTimestamp() },
 		FragmentBytes: tuning.FragmentBytes, IsReceiving: config.Mesh.IsReceiving, IsCopy: n.copy.isPending.Load(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity)

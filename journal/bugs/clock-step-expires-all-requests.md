@@ -17,4 +17,6 @@ that stay ahead for longer than the retention still move the floor into the futu
 deleted, and nothing says which times they had. A lower floor could thus let a retry run again. Refusing ids that are dated ahead would only postpone that
 until their time has come.
 
+The oracle has since stopped [following such a step](time-stays-behind.md) in a running cluster.
+
 **Tests.** `TestClockStepExpiresNoLaterRequest`, `TestKnownIssueRequestFloorInTheFutureStays`.

@@ -30,7 +30,7 @@ type Cluster struct {
 	// OracleLeader is empty if no leader of the system region has answered. Only Problems and the addresses,
 	// states and liveness of Nodes are known then.
 	OracleLeader string `json:"oracleLeader"`
-	// ClockErrorMillis is how far the storage nodes' clocks are ahead of the timestamps. It is 0 unless rows expire.
+	// ClockErrorMillis is how far the storage nodes' clocks are ahead of the timestamps.
 	ClockErrorMillis int64 `json:"clockErrorMs"`
 
 	ClusterVersion clusterversion.Version `json:"clusterVersion"`
@@ -183,7 +183,7 @@ func (h *Cluster) assessClock(errorMillis int64) {
 	h.ClockErrorMillis = errorMillis
 	switch lead := time.Duration(errorMillis) * time.Millisecond; {
 	case lead > oracle.MaxClockError:
-		h.addProblem("the storage nodes' clocks are %v ahead of the database's time, so rows expire late; correct the clocks, or if they are right, "+
+		h.addProblem("the storage nodes' clocks are %v ahead of the database's time, so jobs are late and functions that depend on the time fail; correct the clocks, or if they are right, "+
 			"run `readset cluster confirm-clock`", lead.Round(time.Second))
 	case lead < -oracle.MaxClockError:
 		h.addProblem("the storage nodes' clocks are %v behind the database's time, so a row dated by such a clock expires early; correct the clocks", -lead.Round(time.Second))

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,10 +11,34 @@ import (
 // minParsedTimestamp is in 2001. A smaller number is more likely in seconds or milliseconds.
 const minParsedTimestamp = 1e15
 
+// ErrTimeUnconfirmed is the error of a run whose outcome depends on an instant up to Store.GetUnconfirmedTime.
+var ErrTimeUnconfirmed = errors.New("the outcome depends on the time, and the database's time is behind the storage nodes' clocks; " +
+	"if that lasts, correct the clocks, or if they are right, run `readset cluster confirm-clock`")
+
+// CheckValidity returns ErrTimeUnconfirmed if validUntil, which is 0 for never, may have passed although no timestamp has reached it.
+func CheckValidity(store Store, validUntil Timestamp) error {
+	if validUntil != 0 && validUntil <= store.GetUnconfirmedTime() {
+		return ErrTimeUnconfirmed
+	}
+	return nil
+}
+
+// GetClockLag returns how far the timestamps of store are known to be behind the time of day.
+func GetClockLag(store Store) time.Duration {
+	unconfirmed := store.GetUnconfirmedTime()
+	return time.Duration(unconfirmed-min(unconfirmed, store.GetNewestStamp().Timestamp)) * time.Microsecond
+}
+
+// IsTimestamp reports whether ParseTime takes text as a timestamp, rather than as a time of day or a duration.
+func IsTimestamp(text string) bool {
+	timestamp, err := strconv.ParseUint(text, 10, 53)
+	return err == nil && timestamp >= minParsedTimestamp
+}
+
 // ParseTime converts an operator's text: a timestamp, a time in RFC 3339, or a negative duration from now.
 func ParseTime(text string, now Timestamp) (Timestamp, error) {
-	if timestamp, err := strconv.ParseUint(text, 10, 53); err == nil && timestamp >= minParsedTimestamp {
-		return timestamp, nil
+	if IsTimestamp(text) {
+		return strconv.ParseUint(text, 10, 64)
 	}
 	if instant, err := time.Parse(time.RFC3339, strings.ToUpper(text)); err == nil && instant.Unix() > 0 {
 		return Timestamp(instant.UnixMicro()), nil

@@ -54,6 +54,9 @@ func (s *stampSource) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 // GetNewestStamp implements kv.Store.
 func (s *stampSource) GetNewestStamp() kv.Stamp { return *s.newestStamp.Load() }
 
+// GetUnconfirmedTime implements kv.Store.
+func (s *stampSource) GetUnconfirmedTime() kv.Timestamp { return s.clock.GetUnconfirmedTime() }
+
 // observeStamp requires the mutex.
 func (s *stampSource) observeStamp(stamp kv.Stamp) {
 	if stamp.Timestamp > s.newestStamp.Load().Timestamp {

@@ -290,7 +290,7 @@ func (c *Client) appendVoterAddresses(addresses []string) []string {
 
 // Receive takes an answer of the oracle, and runs the callbacks that it completes.
 func (c *Client) Receive(from string, requestID uint64, answer *wire.Timestamps, now time.Duration) {
-	c.config.Clock.ObserveStamp(answer.Newest)
+	c.config.Clock.ObserveAnswer(answer.Newest)
 	var buffer [16]completion
 	completions := buffer[:0]
 	c.mutex.Lock()

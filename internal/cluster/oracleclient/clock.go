@@ -17,6 +17,7 @@ const maxUnverifiedLead = kv.Timestamp(time.Second / time.Microsecond)
 type Clock struct {
 	timestamp atomic.Uint64
 	fenced    atomic.Pointer[wire.FencedStamp]
+	answered  atomic.Pointer[wire.FencedStamp] // the newest argument of ObserveAnswer
 }
 
 // ObserveTimestamp takes a timestamp that has been issued.
@@ -39,10 +40,23 @@ func (c *Clock) ObserveIfPlausible(timestamp kv.Timestamp) bool {
 // ObserveStamp takes a stamp from the oracle, which may be nil and must not change.
 func (c *Clock) ObserveStamp(stamp *wire.FencedStamp) {
 	c.ObserveTimestamp(stamp.GetTimestamp())
-	for current := c.fenced.Load(); current.GetTimestamp() < stamp.GetTimestamp() && !c.fenced.CompareAndSwap(current, stamp); {
-		current = c.fenced.Load()
+	raiseStamp(&c.fenced, stamp)
+}
+
+// ObserveAnswer is ObserveStamp for wire.Timestamps.Newest.
+func (c *Clock) ObserveAnswer(newest *wire.FencedStamp) {
+	raiseStamp(&c.answered, newest)
+	c.ObserveStamp(newest)
+}
+
+func raiseStamp(target *atomic.Pointer[wire.FencedStamp], stamp *wire.FencedStamp) {
+	for current := target.Load(); current.GetTimestamp() < stamp.GetTimestamp() && !target.CompareAndSwap(current, stamp); {
+		current = target.Load()
 	}
 }
+
+// GetUnconfirmedTime returns the value of kv.Store.GetUnconfirmedTime.
+func (c *Clock) GetUnconfirmedTime() kv.Timestamp { return c.answered.Load().GetUnconfirmedTime() }
 
 // GetTimestamp returns the newest timestamp.
 func (c *Clock) GetTimestamp() kv.Timestamp { return c.timestamp.Load() }

@@ -1772,7 +1772,8 @@ type Status struct {
 	Stores           []*StoreStatus         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	Regions          []*RegionReport        `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`                                               // the system region, then by start key
 	UpgradeBlocker   string                 `protobuf:"bytes,5,opt,name=upgrade_blocker,json=upgradeBlocker,proto3" json:"upgrade_blocker,omitempty"`           // why the cluster version is below the latest that the leader supports, for operators
-	ClockErrorMillis int64                  `protobuf:"varint,30,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"` // how far the time of day is ahead of a guarded oracle
+	ClockErrorMillis int64                  `protobuf:"varint,30,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"` // how far the time of day is ahead of the oracle
+	SkippedTo        uint64                 `protobuf:"varint,31,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`                        // the highest SystemRequest.skip_to_timestamp
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1845,6 +1846,13 @@ func (x *Status) GetUpgradeBlocker() string {
 func (x *Status) GetClockErrorMillis() int64 {
 	if x != nil {
 		return x.ClockErrorMillis
+	}
+	return 0
+}
+
+func (x *Status) GetSkippedTo() uint64 {
+	if x != nil {
+		return x.SkippedTo
 	}
 	return 0
 }
@@ -2077,14 +2085,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10has_manual_start\x18\f \x01(\bR\x0ehasManualStart\x12.\n" +
 	"\x13has_legacy_requests\x18\r \x01(\bR\x11hasLegacyRequestsB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
-	"\rStatusRequest\"\x86\x02\n" +
+	"\rStatusRequest\"\xa5\x02\n" +
 	"\x06Status\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.readset.ClusterInfoR\x04info\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x06stores\x18\x03 \x03(\v2\x14.readset.StoreStatusR\x06stores\x12/\n" +
 	"\aregions\x18\x04 \x03(\v2\x15.readset.RegionReportR\aregions\x12'\n" +
 	"\x0fupgrade_blocker\x18\x05 \x01(\tR\x0eupgradeBlocker\x12,\n" +
-	"\x12clock_error_millis\x18\x1e \x01(\x03R\x10clockErrorMillis\"\x90\x01\n" +
+	"\x12clock_error_millis\x18\x1e \x01(\x03R\x10clockErrorMillis\x12\x1d\n" +
+	"\n" +
+	"skipped_to\x18\x1f \x01(\x04R\tskippedTo\"\x90\x01\n" +
 	"\vStoreStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.readset.StoreRecordR\x06record\x12%\n" +
 	"\x0esilence_millis\x18\x02 \x01(\x04R\rsilenceMillis\x12,\n" +

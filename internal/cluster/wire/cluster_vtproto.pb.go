@@ -580,6 +580,7 @@ func (m *Status) CloneVT() *Status {
 	r.Timestamp = m.Timestamp
 	r.UpgradeBlocker = m.UpgradeBlocker
 	r.ClockErrorMillis = m.ClockErrorMillis
+	r.SkippedTo = m.SkippedTo
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreStatus, len(rhs))
 		for k, v := range rhs {
@@ -2131,6 +2132,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedTo))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ClockErrorMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorMillis))
 		i--
@@ -2890,6 +2898,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.ClockErrorMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockErrorMillis))
+	}
+	if m.SkippedTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6531,6 +6542,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockErrorMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedTo", wireType)
+			}
+			m.SkippedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

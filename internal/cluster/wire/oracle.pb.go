@@ -347,8 +347,10 @@ type FencedStamp struct {
 	Timestamp      uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	CatalogVersion uint64                 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Fence          uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The storage nodes' time of day if timestamp is too far behind it, and otherwise 0. It is 0 in an IntentFrame.
+	UnconfirmedTime uint64 `protobuf:"varint,4,opt,name=unconfirmed_time,json=unconfirmedTime,proto3" json:"unconfirmed_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FencedStamp) Reset() {
@@ -402,6 +404,13 @@ func (x *FencedStamp) GetFence() uint64 {
 	return 0
 }
 
+func (x *FencedStamp) GetUnconfirmedTime() uint64 {
+	if x != nil {
+		return x.UnconfirmedTime
+	}
+	return 0
+}
+
 var File_oracle_proto protoreflect.FileDescriptor
 
 const file_oracle_proto_rawDesc = "" +
@@ -436,11 +445,12 @@ const file_oracle_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
-	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\"j\n" +
+	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\"\x95\x01\n" +
 	"\vFencedStamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fenceB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12)\n" +
+	"\x10unconfirmed_time\x18\x04 \x01(\x04R\x0funconfirmedTimeB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_oracle_proto_rawDescOnce sync.Once

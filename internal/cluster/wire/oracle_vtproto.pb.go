@@ -132,6 +132,7 @@ func (m *FencedStamp) CloneVT() *FencedStamp {
 	r.Timestamp = m.Timestamp
 	r.CatalogVersion = m.CatalogVersion
 	r.Fence = m.Fence
+	r.UnconfirmedTime = m.UnconfirmedTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -473,6 +474,11 @@ func (m *FencedStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedTime))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
@@ -623,6 +629,9 @@ func (m *FencedStamp) SizeVT() (n int) {
 	}
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
+	}
+	if m.UnconfirmedTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1482,6 +1491,25 @@ func (m *FencedStamp) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTime", wireType)
+			}
+			m.UnconfirmedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedTime |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

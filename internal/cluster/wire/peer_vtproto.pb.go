@@ -37,6 +37,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.CanSplitPrepares = m.CanSplitPrepares
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
+	r.MeasuredTime = m.MeasuredTime
 	r.SendMicros = m.SendMicros
 	r.EchoMicros = m.EchoMicros
 	r.LagMicros = m.LagMicros
@@ -386,6 +387,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeasuredTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsRecovering {
 		i--
@@ -1479,6 +1487,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.IsRecovering {
 		n += 3
 	}
+	if m.MeasuredTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2498,6 +2509,25 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredTime", wireType)
+			}
+			m.MeasuredTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,9 +2,11 @@ package bulk
 
 import (
 	"errors"
+	"time"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
@@ -63,8 +65,33 @@ func (s *Service) parsePastTime(text string, fresh kv.Stamp) (timestamp kv.Times
 	case restored.EndTimestamp < timestamp && timestamp < exactStartTime:
 		err = function.NewError(errorcode.InvalidRequest, "%s precedes the upgrade to cluster version %d, before which storage did not keep the state after each mutation; the first time that can be read is %s",
 			kv.FormatTime(timestamp), clusterversion.GroupVersions, kv.FormatTime(exactStartTime))
+	case !kv.IsTimestamp(text):
+		err = s.checkTimeOfDay(timestamp)
 	}
 	return timestamp, restored, err
+}
+
+// statusReader is a kv.Store whose timestamps can skip.
+type statusReader interface {
+	GetStatus(timeout time.Duration) (*wire.Status, error)
+}
+
+// checkTimeOfDay refuses a time of day, converted to timestamp, unless timestamps have followed the clocks ever since. Otherwise a
+// commit after that time may have a lower timestamp.
+func (s *Service) checkTimeOfDay(timestamp kv.Timestamp) error {
+	const advice = "so commits have timestamps below their time of day; pass a timestamp instead, such as that of a mutation's reply or of `readset changes`"
+	if lag := kv.GetClockLag(s.Store); lag > 0 {
+		return function.NewError(errorcode.InvalidRequest, "the database's time is %v behind the storage nodes' clocks, %s", lag.Round(time.Second), advice)
+	}
+	reader, canSkip := s.Store.(statusReader)
+	if !canSkip {
+		return nil
+	}
+	status, err := reader.GetStatus(storageTimeout)
+	if timestamp < status.GetSkippedTo() {
+		return function.NewError(errorcode.InvalidRequest, "the database's time was behind the clocks until it was moved forward to %s, %s", kv.FormatTime(status.SkippedTo), advice)
+	}
+	return err
 }
 
 // explainTooOld replaces kv.ErrSnapshotTooOld, and returns any other error as it is.

@@ -4,17 +4,54 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/servertest"
 )
+
+// skippedStore reports that its timestamps have skipped to skippedTo.
+type skippedStore struct {
+	kv.Store
+	skippedTo atomic.Uint64
+}
+
+func (s *skippedStore) GetStatus(time.Duration) (*wire.Status, error) {
+	return &wire.Status{SkippedTo: s.skippedTo.Load()}, nil
+}
+
+func TestExportRefusesATimeOfDayAtWhichTimestampsWereBehind(t *testing.T) {
+	inner := servertest.NewConfig().Store.(*kvtest.Store)
+	store := &skippedStore{Store: inner}
+	send, _ := startAccounts(t, store)
+	exportAt := func(text string) string {
+		response, err := send(t.Context(), http.MethodGet, bulk.PastExportPath+"?at="+text, nil)
+		require.NoError(t, err)
+		defer response.Close()
+		body, err := io.ReadAll(response)
+		require.NoError(t, err)
+		return string(body)
+	}
+	const advice = "pass a timestamp instead"
+	timestamp := store.GetNewestStamp().Timestamp
+	timeOfDay := time.UnixMicro(int64(timestamp)).UTC().Format(time.RFC3339Nano)
+	require.NotContains(t, exportAt(timeOfDay), advice)
+	inner.SetUnconfirmedTime(2 * timestamp)
+	require.Contains(t, exportAt(timeOfDay), advice)
+	inner.SetUnconfirmedTime(0)
+	store.skippedTo.Store(timestamp + 1)
+	require.Contains(t, exportAt(timeOfDay), advice)
+	require.NotContains(t, exportAt(fmt.Sprint(timestamp)), advice)
+}
 
 func TestExportRefusesATimeAtWhichGroupsHadOneVersion(t *testing.T) {
 	store := servertest.NewConfig().Store.(*kvtest.Store)

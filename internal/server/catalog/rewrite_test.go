@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // deployWithHook calls hook once, after the first batch of rows. No other task advances the deploy.
@@ -59,6 +60,19 @@ func TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite(t *testing.T) {
 	require.False(t, c.getOffersTable().HasStaleExpiries, "no second rewrite follows")
 	c.advanceClock(2 * time.Hour)
 	c.requireCount(1)
+}
+
+func TestKnownIssueRowIsAbsentUntilALongerLifetimeReachesIt(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1200, 50*time.Minute)
+	var violation error
+	require.NoError(t, c.deployWithHook("3h", func() {
+		c.advanceClock(20 * time.Minute)
+		if count := c.MustCall(t, "offers:count", "{}"); count != "1200" {
+			violation = fmt.Errorf("a query counts %s of the 1200 rows that are live under the active lifetime", count)
+		}
+	}))
+	knownissue.ExpectFailure(t, violation)
 }
 
 // protectingStore records the protections that have not been released.

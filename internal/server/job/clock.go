@@ -5,18 +5,25 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/jobstore"
 )
 
-// maxClockLead is how far a server's clock may be ahead of a transaction's stamp and still determine due times.
+// maxClockLead is how far a server's clock may be ahead of a transaction's stamp and still determine later due times.
 const maxClockLead = time.Second
 
 // leadSampleInterval separates the two measurements of confirmLead.
 const leadSampleInterval = 250 * time.Millisecond
 
 var (
-	errClockAhead   = errors.New("the job is due only by this server's clock, which is ahead of the storage nodes' clocks")
+	errClockAhead   = errors.New("the job is due only by this server's clock, which is ahead of the database's time")
 	errUnstableLead = errors.New("the timestamps are behind this server's clock and do not advance at its rate, as just after an outage")
 )
+
+// getTimeUntilDue returns how far the due time of the job at key is above at. A job runs only at a snapshot that has reached its due
+// time, so that its function sees that time as past.
+func getTimeUntilDue(key []byte, at kv.Stamp) time.Duration {
+	return jobstore.GetDueTime(key).Sub(time.UnixMicro(int64(at.Timestamp)))
+}
 
 // boundedClock is the server's clock, less its lead beyond maxClockLead over a stamp, which follows a quorum of clocks.
 // A due time from a clock that is far ahead would stop its job on every server.

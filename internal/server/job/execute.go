@@ -130,11 +130,11 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 		return errJobGone
 	}
 	a.job, a.postponed = job, nil
+	if getTimeUntilDue(a.key, at) > 0 {
+		return errClockAhead
+	}
 	if a.clock, err = a.measureClock(at); err != nil {
 		return err
-	}
-	if job.State != jobstore.Pending && job.DueTime.After(a.clock.getTime()) {
-		return errClockAhead
 	}
 	if job.State == jobstore.Recurring {
 		if a.clock, err = a.confirmLead(a.clock); err != nil { // a false lead would put the next due time in the past

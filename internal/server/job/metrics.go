@@ -42,7 +42,7 @@ func (r *Runner) registerMetrics() {
 func (r *Runner) measureOverdueSeconds() (seconds float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
+	now := time.Now().Add(-kv.GetClockLag(r.Store))
 	for key := range r.claims {
 		seconds = max(seconds, now.Sub(jobstore.GetDueTime([]byte(key))).Seconds())
 	}

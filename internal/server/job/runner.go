@@ -183,6 +183,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stampTime := time.Now()
 	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize, IgnoresLocks: true}
 	// Each action that has ended leaves a tombstone at the end of its lease. A scan passes those only after a horizon without jobs.
 	if !bytes.Equal(r.lowestKey, r.lastHorizon) {
@@ -204,6 +205,10 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
 		if r.lowestKey = key; time.Until(jobstore.GetDueTime(key)) > 0 {
+			return nil
+		}
+		if remaining := getTimeUntilDue(key, at); remaining > 0 {
+			r.nextLook = stampTime.Add(min(max(remaining, time.Millisecond), standbyLookInterval))
 			return nil
 		}
 		_, isLocked := slices.BinarySearchFunc(results[0].LockedKeys, key, bytes.Compare)

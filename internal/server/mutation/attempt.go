@@ -90,7 +90,7 @@ func (x *transaction) runMembers(snapshot *cache.Snapshot, worker *batch.Worker,
 	if x.isGroup() {
 		x.runGroup(attempt, snapshot, worker, startTime)
 	} else {
-		attempt.Writes, err = x.members[0].appendRun(attempt, snapshot, worker)
+		attempt.Writes, err = x.members[0].appendRun(x.store, attempt, snapshot, worker)
 	}
 	if err == nil {
 		attempt.AbsentKeys = snapshot.TakeAssumptions(attempt.Writes)
@@ -113,8 +113,9 @@ func collectReads(snapshot *cache.Snapshot) kv.SpanSet {
 }
 
 // appendRun runs the member, adds its request to attempt, and returns its sorted writes.
-func (m *member) appendRun(attempt *kv.Transaction, snapshot function.Snapshot, worker *batch.Worker) ([]kv.Pair, error) {
+func (m *member) appendRun(store kv.Store, attempt *kv.Transaction, snapshot function.Snapshot, worker *batch.Worker) ([]kv.Pair, error) {
 	writes, reply, err := m.runBody(snapshot, attempt.Snapshot, worker)
+	err = cmp.Or(kv.CheckValidity(store, snapshot.GetClock().ValidUntil), err)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +153,7 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 			continue
 		}
 		next.setGrouped(true)
-		writes, err := next.appendRun(attempt, view, worker)
+		writes, err := next.appendRun(x.store, attempt, view, worker)
 		switch {
 		case snapshot.Err() != nil:
 			return

@@ -234,6 +234,8 @@ func toFailure(err error) *function.Error {
 		failure.Code, failure.Message = errorcode.Conflict, "the mutation kept conflicting with others until its timeout, and did not commit"
 	case errors.Is(err, kv.ErrTooLate):
 		failure.Code, failure.Message = errorcode.Conflict, "in every attempt until its timeout, a row that the mutation read expired, or a time that it checked passed, before it could commit"
+	case errors.Is(err, kv.ErrTimeUnconfirmed):
+		failure.Code, failure.Message = errorcode.Unavailable, "the mutation did not commit: "+kv.ErrTimeUnconfirmed.Error()
 	case errors.Is(err, kv.ErrOverloaded):
 		failure.Code, failure.Message = errorcode.Overloaded, "storage is overloaded; the mutation did not commit"
 	case errors.Is(err, kv.ErrInvalid):

@@ -72,7 +72,7 @@ func (x *transaction) validateAttempt() (kv.CommitResult, error) {
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
 	snapshot.Begin(cache.Options{At: fresh, Timeout: timeout})
-	isTooLate := x.attempt.ValidUntil != 0 && fresh.Timestamp >= x.attempt.ValidUntil
+	isTooLate := x.attempt.ValidUntil != 0 && max(fresh.Timestamp, x.store.GetUnconfirmedTime()) >= x.attempt.ValidUntil
 	if isTooLate || fresh.CatalogVersion != x.stamp.CatalogVersion || !snapshot.IsUnchangedSince(x.unconfirmedReads, x.stamp.Timestamp) {
 		return kv.CommitResult{}, errUnconfirmed
 	}

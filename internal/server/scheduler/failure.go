@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -37,6 +38,8 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	if isReported {
 		delay = q.countFailure()
 		q.needsBroadcast = true
+	} else if errors.Is(err, kv.ErrTimeUnconfirmed) { // which can last until an operator acts
+		delay = q.countFailure()
 	}
 	isFirstFailure := q.failureCount == 1
 	q.mutex.Unlock()

@@ -163,7 +163,8 @@ func (s *Scheduler) getChangeTime(pending pendingChange) time.Duration {
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
 	label, readSet, waiting := q.current.label.Timestamp, q.readSet, q.waiting
-	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.getOldestChange() <= overdue)
+	// Without an answer of the oracle, even a query that has read nothing may have missed an instant or a deploy.
+	isLate := overdue == unknownTimestamp || q.state != idle && (now-q.pendingSince >= staleDelay || q.getOldestChange() <= overdue)
 	var undelivered []*Subscription
 	if q.state == running && q.firstChangedAt != 0 && q.firstChangedAt <= min(label, overdue) {
 		undelivered = q.members
@@ -189,6 +190,9 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 	q.mutex.Unlock()
 	holder := "the query is waiting for a worker or for storage"
+	if s.store.GetUnconfirmedTime() != 0 {
+		holder += ", or " + kv.ErrTimeUnconfirmed.Error()
+	}
 	if len(recipients) == 0 {
 		notifyLateStarts(waiting, now, holder)
 		return

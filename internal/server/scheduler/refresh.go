@@ -62,7 +62,7 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 		return true
 	}
 	hasSameCode := callee.Version() == r.functionVersion && (!r.hasSubqueries || r.stamp.CatalogVersion == r.previous.label.CatalogVersion)
-	if !r.needsRun && hasSameCode && !isOutdatedAt(r.validUntil, r.stamp.Timestamp) {
+	if !r.needsRun && hasSameCode && !isOutdatedAt(r.validUntil, r.stamp.Timestamp) && kv.CheckValidity(s.store, r.validUntil) == nil {
 		if r.isProbe {
 			s.awaitFrontier(&r, nil)
 		} else {
@@ -74,6 +74,7 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
 	}
 	patched, isPatched := s.patchResult(&r, w, callee.Version())
+	isPatched = isPatched && kv.CheckValidity(s.store, patched.validUntil) == nil
 	q.isCheckDue = isPatched && (q.isCheckDue || s.countPatch(q))
 	switch {
 	case isPatched && !q.isCheckDue:
@@ -117,6 +118,9 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		return
 	}
 	permit.Release(err == nil)
+	if err == nil {
+		err = kv.CheckValidity(s.store, w.snapshot.GetClock().ValidUntil)
+	}
 	if suspended != nil && err == nil && outcome.Thrown == nil {
 		suspended.finish(w.snapshot.GetReadSet())
 	}

@@ -65,7 +65,7 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 // recordPush requires q.mutex.
 func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
-		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
+		s.metrics.recordPush(s.host.WallClock().Add(-kv.GetClockLag(s.store)), q.firstChangedAt)
 		q.firstChangedAt = q.getFirstChangeAbove(label.Timestamp)
 	}
 }

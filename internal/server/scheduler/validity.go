@@ -84,7 +84,7 @@ func (s *Scheduler) setValidity(q *query, validUntil kv.Timestamp) {
 // refreshOutdated schedules the queries whose results are no longer valid at stamp. If those are a herd, no commit's re-runs
 // wait behind them.
 func (s *Scheduler) refreshOutdated(stamp kv.Stamp) {
-	due, class := s.timers.listDue(stamp.Timestamp), batch.Update
+	due, class := s.timers.listDue(max(stamp.Timestamp, s.store.GetUnconfirmedTime())), batch.Update
 	if len(due) >= batch.MinHerdSize {
 		class = batch.Background
 	}
@@ -101,6 +101,9 @@ func (s *Scheduler) refreshOutdated(stamp kv.Stamp) {
 func (s *Scheduler) checkValidity(q *query, stamp kv.Stamp, class batch.Class) {
 	if !isOutdatedAt(q.validUntil, stamp.Timestamp) {
 		s.timers.moveTimer(q, q.validUntil)
+		if q.state == idle && kv.CheckValidity(s.store, q.validUntil) != nil {
+			s.raiseTarget(q, stamp, class) // its runs fail, and so it becomes stale
+		}
 		return
 	}
 	s.timers.moveTimer(q, 0)

@@ -100,3 +100,42 @@ func TestCommitOvertakesTheQueriesOfASharedBoundary(t *testing.T) {
 		getPrevious(index).requireEvents("", "")
 	})
 }
+
+func newDeadlineQuery(deadline kv.Timestamp) *functiontest.Function {
+	return &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+		return function.Outcome{Value: strconv.AppendBool(nil, call.Snapshot.GetClock().IsPast(deadline))}, nil
+	}}
+}
+
+func TestQueryIsStaleWhileAnUnconfirmedStepCouldChangeIt(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		now := f.store.GetNewestStamp().Timestamp
+		f.program["near"], f.program["far"] = newDeadlineQuery(now+100*secondMicroseconds), newDeadlineQuery(now+1000*secondMicroseconds)
+		near, far := f.subscribe(newRequest("near", "")), f.subscribe(newRequest("far", ""))
+		f.store.SetUnconfirmedTime(now + 500*secondMicroseconds)
+		sleepFor(2 * time.Second)
+		later := f.subscribe(newRequest("near", "other"))
+		sleepFor(2 * time.Second)
+		require.Equal(t, []string{"false", "stale"}, near.events)
+		require.Equal(t, []string{"stale"}, later.events)
+		require.Equal(t, []string{"false"}, far.events)
+
+		f.store.SetUnconfirmedTime(0)
+		sleepFor(100 * time.Second)
+		require.Equal(t, "true", near.events[len(near.events)-1])
+		require.Equal(t, []string{"stale", "false", "true"}, later.events)
+	})
+}
+
+func TestQueryThatReadsOnlyTheTimeIsStaleWithoutAnOracle(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.program["late"] = newDeadlineQuery(f.store.GetNewestStamp().Timestamp + 100*secondMicroseconds)
+		subscriber := f.subscribe(newRequest("late", ""))
+		f.store.stampDelay.Store(int64(3 * time.Second))
+		sleepFor(2 * time.Second)
+		subscriber.requireEvents("false", "stale")
+		f.store.stampDelay.Store(int64(time.Microsecond))
+		sleepFor(2 * time.Second)
+		subscriber.requireEvents("false", "stale", "false")
+	})
+}

@@ -85,7 +85,7 @@ func (a *actor) StartLeading() {
 	l.resumeMerge()
 	if t.Metrics.ElectionCount.Inc(); a.regionID == wire.SystemRegionID {
 		l.system = &system.Leader{
-			Host: t.Host, Oracle: t.OracleServer, State: r.State, Term: r.Term, Address: t.Address, Announce: t.OnSystemChange,
+			Host: t.Host, Oracle: t.OracleServer, Peers: t.Peers, State: r.State, Term: r.Term, Address: t.Address, Announce: t.OnSystemChange,
 			RelayCount: t.Tuning.OracleRelayCount, FollowsClockSteps: t.Tuning.FollowsClockSteps, MaxIntentBytes: t.Tuning.MaxHistoryBytes / 8,
 			Propose: func(change *format.SystemChange, onApplied func(*wire.Failure)) {
 				l.Propose(&format.Command{Body: &format.Command_System{System: change}}, true, onApplied)
@@ -312,6 +312,9 @@ func (l *leader) guardCall(call func()) func() {
 		}
 	}
 }
+
+// GetUnconfirmedTime implements txn.Leader.
+func (l *leader) GetUnconfirmedTime() kv.Timestamp { return l.table.Clock.GetUnconfirmedTime() }
 
 // GetNewestTimestamp implements txn.Leader.
 func (l *leader) GetNewestTimestamp() kv.Timestamp { return l.table.Clock.GetTimestamp() }

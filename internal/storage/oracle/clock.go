@@ -7,50 +7,75 @@ import (
 )
 
 const (
-	// MaxClockError is the largest lead of the time of day that a guarded oracle follows without an operator's confirmation. It covers
-	// a restart of the cluster, whose duration no monotonic clock measures.
-	MaxClockError = 5 * time.Minute
+	// MaxClockError is how far timestamps may be behind the time of day without an operator's confirmation, in a cluster whose rows
+	// expire. In any cluster, no function gets an answer about time that a larger lag could falsify.
+	MaxClockError = 10 * time.Second
+	// maxStopDuration replaces MaxClockError after a stop of all voters, whose duration no monotonic clock measures.
+	maxStopDuration = 5 * time.Minute
+	// maxUnguardedStep replaces MaxClockError in a cluster whose rows do not expire. It is the default retention of requests, whose
+	// floor a larger step would move into the future.
+	maxUnguardedStep = 24 * time.Hour
 	// slewDivisor bounds the correction of a guarded clock to a tenth of the elapsed time.
 	slewDivisor = 10
 )
 
-// guardedClock is the oracle's time in a cluster whose rows expire. Timestamps never fall, so following one wrong step of the time
-// of day would expire rows for good. It therefore advances with the monotonic clock, and moves toward the time of day slowly.
+// guardedClock is the oracle's time. Timestamps never fall, so following one wrong step of the time of day would expire rows or
+// requests for good. It therefore advances with the monotonic clocks of the voters, and follows only small steps.
 type guardedClock struct {
 	timestamp  kv.Timestamp // 0 before the first reading of a term
 	updateTime time.Duration
 }
 
-// advance returns the clock at the monotonic time now. timeOfDay is the quorum's, in microseconds.
-func (c *guardedClock) advance(timeOfDay kv.Timestamp, settings *Settings, now time.Duration) kv.Timestamp {
-	maxStep := (now - c.updateTime).Microseconds() / slewDivisor
-	minStep := -maxStep
-	if c.timestamp == 0 { // the earlier terms had come within ceilingLead of the ceiling
-		c.timestamp, minStep, maxStep = max(settings.Ceiling, ceilingLead+1)-ceilingLead, 0, MaxClockError.Microseconds()
+// advance returns the clock at the monotonic time now. settings.Clock must not be 0.
+func (c *guardedClock) advance(settings *Settings, now time.Duration) kv.Timestamp {
+	timeOfDay, elapsed, isFirst := settings.Clock, now-c.updateTime, c.timestamp == 0
+	if isFirst { // the earlier terms had come within ceilingLead of the ceiling
+		c.timestamp = max(settings.Ceiling, ceilingLead+1) - ceilingLead
 	} else {
-		c.timestamp += kv.Timestamp((now - c.updateTime).Microseconds())
+		c.timestamp += kv.Timestamp(elapsed.Microseconds())
 	}
-	c.timestamp, c.updateTime = max(c.timestamp, settings.SkippedTo), now
-	if lead := int64(timeOfDay - c.timestamp); lead <= MaxClockError.Microseconds() {
-		c.timestamp += kv.Timestamp(max(minStep, min(lead, maxStep)))
+	c.timestamp, c.updateTime = max(c.timestamp, settings.SkippedTo, min(timeOfDay, settings.MeasuredTime)), now
+	lead, hasStopped := computeLead(timeOfDay, c.timestamp), isFirst && settings.MeasuredTime == 0
+	switch {
+	case settings.FollowsClockSteps, !settings.IsClockGuarded && (hasStopped || lead <= maxUnguardedStep):
+		c.timestamp = timeOfDay
+	case lead > MaxClockError && (!hasStopped || lead > maxStopDuration): // the step awaits a confirmation
+	case isFirst:
+		c.timestamp = max(c.timestamp, timeOfDay)
+	default:
+		maxStep := elapsed / slewDivisor
+		c.timestamp += kv.Timestamp(max(-maxStep, min(lead, maxStep)).Microseconds())
 	}
 	return c.timestamp
+}
+
+// computeLead returns how far first is ahead of second.
+func computeLead(first, second kv.Timestamp) time.Duration {
+	const maxMicros = int64(200 * 365 * 24 * time.Hour / time.Microsecond) // within the range of a time.Duration
+	return time.Duration(max(-maxMicros, min(int64(first-second), maxMicros))) * time.Microsecond
 }
 
 // updateClock replaces i.Clock, the time of day, by the time that timestamps follow.
 func (i *issuer) updateClock(now time.Duration) {
 	timeOfDay := i.Clock
-	switch {
-	case timeOfDay == 0:
-	case i.IsClockGuarded:
-		i.Clock = i.guarded.advance(timeOfDay, &i.Settings, now)
-	default:
-		i.guarded = guardedClock{timeOfDay, now}
+	if timeOfDay != 0 {
+		i.Clock = i.guarded.advance(&i.Settings, now)
+		i.timeOfDayOffset = timeOfDay - kv.Timestamp(now.Microseconds())
 	}
-	i.clockError = time.Duration(int64(timeOfDay-i.Clock)) * time.Microsecond
+	i.clockError = computeLead(timeOfDay, i.Clock)
 }
 
-// GetClockError returns how far the time of day of a quorum is ahead of a guarded oracle. It is 0 unless the server issues timestamps.
+// findUnconfirmedTime returns wire.FencedStamp.UnconfirmedTime for the last timestamp. That also lags just after an outage, until
+// the ceiling has risen.
+func (i *issuer) findUnconfirmedTime() kv.Timestamp {
+	timeOfDay := i.timeOfDayOffset + kv.Timestamp(i.issueTime.Microseconds())
+	if i.timeOfDayOffset == 0 || computeLead(timeOfDay, i.intents.last.Timestamp) <= MaxClockError {
+		return 0
+	}
+	return timeOfDay
+}
+
+// GetClockError returns how far the time of day of a quorum is ahead of the oracle. It is 0 unless the server issues timestamps.
 func (s *Server) GetClockError() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -58,4 +83,14 @@ func (s *Server) GetClockError() time.Duration {
 		return 0
 	}
 	return s.issuer.clockError
+}
+
+// GetSkippedTo returns Settings.SkippedTo, or 0 unless the server issues timestamps.
+func (s *Server) GetSkippedTo() kv.Timestamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.issuer == nil {
+		return 0
+	}
+	return s.issuer.SkippedTo
 }

@@ -170,7 +170,7 @@ func TestIdleOracleFollowsTheClock(t *testing.T) {
 	s.settings.Clock = 1_000_000
 	s.Update(s.settings)
 	require.Greater(t, s.request("left", 1).FirstTimestamp, frame.To.Timestamp)
-	s.settings.Clock = s.settings.Ceiling
+	s.settings.Clock, s.settings.FollowsClockSteps = s.settings.Ceiling, true
 	require.Greater(t, s.Update(s.settings), s.settings.Ceiling)
 }
 

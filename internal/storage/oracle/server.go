@@ -57,8 +57,11 @@ type Settings struct {
 	MaxIntentBytes int
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
 	Clock kv.Timestamp
-	// IsClockGuarded keeps timestamps from following a step of Clock; see guardedClock.
-	IsClockGuarded bool
+	// MeasuredTime is the latest time that a voter has measured: a timestamp that it has heard of, plus the monotonic time since. It
+	// is 0 if none has heard of one since it started.
+	MeasuredTime kv.Timestamp
+	// IsClockGuarded means that rows expire, and FollowsClockSteps that timestamps follow Clock in any case; see guardedClock.
+	IsClockGuarded, FollowsClockSteps bool
 }
 
 // issuer is the state of the oracle during one term of leadership.
@@ -67,12 +70,14 @@ type issuer struct {
 	settingsTime time.Duration
 	guarded      guardedClock
 	clockError   time.Duration
-	sequence     *Sequence
-	issueTime    time.Duration
-	newest       *wire.FencedStamp // nil until the first timestamp; replaced, never modified
-	fence        kv.Timestamp
-	grants       grantTable
-	intents      intentLog
+	// timeOfDayOffset is the last known time of day minus the monotonic time, or 0.
+	timeOfDayOffset kv.Timestamp
+	sequence        *Sequence
+	issueTime       time.Duration
+	newest          *wire.FencedStamp // nil until the first timestamp; replaced, never modified
+	fence           kv.Timestamp
+	grants          grantTable
+	intents         intentLog
 	// pushes are the grants for the nodes that are not being answered, by address.
 	pushes []addressedGrants
 }
@@ -138,7 +143,7 @@ func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
 
 func (i *issuer) getNewest() *wire.FencedStamp {
 	if last := i.intents.last; last.Timestamp > i.newest.GetTimestamp() {
-		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence}
+		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence, UnconfirmedTime: i.findUnconfirmedTime()}
 	}
 	return i.newest
 }

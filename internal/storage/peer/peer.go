@@ -33,6 +33,7 @@ type Peer struct {
 	isRecovering atomic.Bool
 	// clockOffset is its time of day minus host.Host.Now, as of its last batch.
 	clockOffset atomic.Int64
+	measured    measuredClock
 	useCount    atomic.Int64
 
 	hasVerifiedDisk atomic.Bool

@@ -40,6 +40,8 @@ type Config struct {
 	OnChange func(Change)
 	// IsReceiving reports whether one large message from address is arriving. It may be nil.
 	IsReceiving func(address string) bool
+	// GetTimestamp returns the newest timestamp that the oracle has reported to this store, or 0. It may be nil.
+	GetTimestamp func() uint64
 	// FragmentBytes is 0 for DefaultFragmentBytes.
 	FragmentBytes int
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
@@ -60,6 +62,7 @@ type Table struct {
 	isRecovering   atomic.Bool
 	// isClusterCopy means that the store and all that verified it started on copies.
 	isClusterCopy atomic.Bool
+	measured      measuredClock
 
 	mutex              sync.Mutex
 	info               *wire.ClusterInfo
@@ -210,6 +213,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		return nil, false, nil
 	}
 	now := t.config.Host.Now()
+	p.measured.set(batch.MeasuredTime, now)
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
 		if p.isBacklogged = p.roundTrips.observe(batch, now, t.detector.lag); batch.IsHearing && !p.isBacklogged {
 			p.unheardTicks.Store(0)
@@ -247,6 +251,7 @@ func (t *Table) Tick() {
 	defer t.mutex.Unlock()
 	t.tickCount++
 	t.detectLag(t.config.Host.Now())
+	t.observeTimestamp()
 	isDiskVerified := t.updateDiskVerification()
 	if t.IsUnverifiedCopy() || t.RecoveringReplicaCount.Load() > 0 {
 		t.contactMissingWitnesses()
@@ -371,6 +376,7 @@ func (t *Table) Flush() {
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
 			batch.IsOutdated, batch.IsRecovering = t.outdatedError != nil, t.IsRecovering()
 			t.writeTimes(p, batch, now)
+			batch.MeasuredTime = t.GetMeasuredTime(now)
 			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
 				batch.MovedStores = t.listMovedStores()
 			}

@@ -29,6 +29,7 @@ const minRelayedStoreCount = 100
 type Leader struct {
 	Host              host.Host
 	Oracle            *oracle.Server
+	Peers             *peer.Table
 	State             *region.State
 	Term              uint64
 	Address           string
@@ -50,7 +51,8 @@ func (l *Leader) Update(voters []*peer.Peer) {
 	if system.IsFormed {
 		settings := oracle.Settings{
 			Ceiling: system.Ceiling, SkippedTo: system.SkippedTo, CatalogVersion: system.CatalogVersion, Clock: l.getQuorumClock(voters),
-			MaxIntentBytes: l.MaxIntentBytes, IsClockGuarded: system.IsClockGuarded && !l.FollowsClockSteps,
+			MaxIntentBytes: l.MaxIntentBytes, IsClockGuarded: system.IsClockGuarded, FollowsClockSteps: l.FollowsClockSteps,
+			MeasuredTime: l.getMeasuredTime(voters),
 		}
 		for _, replica := range l.State.Region.Replicas {
 			if !replica.IsLearner {
@@ -97,6 +99,18 @@ func (l *Leader) getQuorumClock(voters []*peer.Peer) kv.Timestamp {
 	}
 	slices.Sort(clocks)
 	return clocks[(len(clocks)-1)/2]
+}
+
+// getMeasuredTime returns oracle.Settings.MeasuredTime. One voter suffices, since timestamps also stay below the quorum's clock.
+func (l *Leader) getMeasuredTime(voters []*peer.Peer) kv.Timestamp {
+	now := l.Host.Now()
+	measured := l.Peers.GetMeasuredTime(now)
+	for _, voter := range voters {
+		if voter != nil {
+			measured = max(measured, voter.GetMeasuredTime(now))
+		}
+	}
+	return measured
 }
 
 // ReceiveRequest proposes a change. Update must come before its answer leaves.

@@ -31,7 +31,7 @@ type testLeader struct {
 func newLeader(system *format.SystemState) *testLeader {
 	l, process := &testLeader{}, machine.NewDriver(1).NewProcess("leader")
 	l.Leader = Leader{
-		Host: process, Oracle: oracle.NewServer(process, l.sent.send), State: region.New(newRegion(wire.SystemRegionID, 1, 1, 2, 3), system), Term: 2,
+		Peers: &peer.Table{}, Host: process, Oracle: oracle.NewServer(process, l.sent.send), State: region.New(newRegion(wire.SystemRegionID, 1, 1, 2, 3), system), Term: 2,
 		Propose: func(change *format.SystemChange, onApplied func(*wire.Failure)) {
 			l.proposals = append(l.proposals, func() { onApplied(l.State.ApplySystem(change)) })
 		},

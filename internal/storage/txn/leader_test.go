@@ -99,8 +99,10 @@ func (l *testLeader) reelect() {
 	l.startTerm(l.State, l.Term+1)
 }
 
-func (l *testLeader) Now() time.Duration               { return l.now }
-func (l *testLeader) WakeBy(deadline time.Duration)    { l.wakeTime = min(l.wakeTime, deadline) }
+func (l *testLeader) Now() time.Duration             { return l.now }
+func (l *testLeader) WakeBy(deadline time.Duration)  { l.wakeTime = min(l.wakeTime, deadline) }
+func (*testLeader) GetUnconfirmedTime() kv.Timestamp { return 0 }
+
 func (l *testLeader) GetNewestTimestamp() kv.Timestamp { return l.newest }
 func (l *testLeader) HasLiveQuorum() bool              { return l.hasQuorum }
 func (l *testLeader) GetReader() engine.Reader         { return l.disk.Flush() }

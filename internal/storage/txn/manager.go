@@ -41,6 +41,8 @@ type Leader interface {
 	WakeBy(time.Duration)
 	// GetNewestTimestamp returns a timestamp that is below every one requested from now on.
 	GetNewestTimestamp() kv.Timestamp
+	// GetUnconfirmedTime is kv.Store.GetUnconfirmedTime.
+	GetUnconfirmedTime() kv.Timestamp
 	HasLiveQuorum() bool
 	Reply(wire.Requester, *wire.Message)
 	// Propose appends a command to the log, in the order of the calls. One that is not urgent may wait for another.

@@ -341,8 +341,9 @@ func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
 		m.refuse(t, wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", stamp.CatalogVersion, t.request.CatalogVersion))
 		return
 	}
-	if validUntil := t.request.ValidUntil; validUntil != 0 && stamp.Timestamp >= validUntil {
-		m.refuse(t, wire.NewFailure(wire.Failure_TOO_LATE, "timestamp %d is not below %d, until which the transaction is valid", stamp.Timestamp, validUntil))
+	latestTime := max(stamp.Timestamp, m.Leader.GetUnconfirmedTime())
+	if validUntil := t.request.ValidUntil; validUntil != 0 && latestTime >= validUntil {
+		m.refuse(t, wire.NewFailure(wire.Failure_TOO_LATE, "the time %d is not below %d, until which the transaction is valid", latestTime, validUntil))
 		return
 	}
 	// Only a copy of a transaction that has ended can be granted a timestamp from before its locks.

@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -192,12 +193,17 @@ func TestRowsExpireInResultsExportsAndRestoresButNotAfterAClockStep(t *testing.T
 		waitUntil(t, "timestamps advance", func() bool { return c.getFreshStamp().Timestamp > start+300_000 })
 		require.Equal(t, []string{"added", "long"}, exportOfferIDs(t, url))
 	}
+	_, err := runCommand(t, "export", "--table", "offers", "--url", url, "--at", "-1s")
+	require.ErrorContains(t, err, "behind the storage nodes' clocks")
+	catalogtest.AuditIndexes(t, c.client)
 	confirmation := getCommand(t, "cluster", "confirm-clock", "--join", c.GetStorageAddresses()[0])
-	_, err := runProgram(t, confirmation...)
+	_, err = runProgram(t, confirmation...)
 	require.ErrorContains(t, err, "correct the wrong clocks")
 	_, err = runProgram(t, append([]string{"env", clockOffsetVariable + "=24h"}, confirmation...)...)
 	require.NoError(t, err)
 	require.Empty(t, exportOfferIDs(t, url))
+	_, err = runCommand(t, "export", "--table", "offers", "--url", url, "--at", "-1h")
+	require.ErrorContains(t, err, "until it was moved forward")
 
 	// A cluster whose clocks are a day later hides the restored rows, and can still export them.
 	options.DataDirectory, options.ServerCount = t.TempDir(), 0

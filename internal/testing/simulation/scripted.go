@@ -71,7 +71,7 @@ var scriptedScenarios = []scenario{
 	{"power-loss-during-checkpoint", useSlowCheckpoints, runTotalPowerLoss},
 	{"rolling-restart", nil, runRollingRestart},
 	{"decommission", useFixedLayout, runDecommission},
-	{"expired-requests", useSmallLimits, runExpiredRequests},
+	{"expired-requests", followClockSteps, runExpiredRequests},
 	{"subscription-churn", useHeavyWrites, func(w *world) { w.sleep(3 * time.Second) }},
 	{"faults-under-load", useBusyNodes, runFaultsUnderLoad},
 	{"hot-row", useHotRows, runHotRowFaults},
@@ -190,6 +190,12 @@ func useManySubscribers(w *world) {
 func useFewWorkers(w *world) {
 	useManySubscribers(w)
 	w.config.maxWorkerCount = 2
+}
+
+// followClockSteps is useSmallLimits for a scenario that lets time pass by a step of all clocks.
+func followClockSteps(w *world) {
+	useSmallLimits(w)
+	w.config.tuning.FollowsClockSteps = true
 }
 
 func useSmallLimits(w *world) {

@@ -302,3 +302,11 @@ func TestRestoredStateStaysReadableWithoutLifetimes(t *testing.T) {
 	}
 	require.Greater(t, lastExpiry, manifest.Timestamp+kv.Timestamp(DefaultRemovalPause.Microseconds()))
 }
+
+func TestTimeOfDayIsRefusedWhereTimestampsWereBehind(t *testing.T) {
+	const secondMicros = 1_000_000
+	segments := []*segmentHeader{{From: 0, To: 10 * secondMicros}, {From: 10 * secondMicros, To: 20 * secondMicros, ClockLagMillis: 60_000}}
+	require.NoError(t, checkTimeOfDay(segments[:1], 5*secondMicros))
+	require.ErrorContains(t, checkTimeOfDay(segments, 75*secondMicros), "1m0s behind the clocks, so later commits have lower timestamps; pass a timestamp instead, which for that time is about 15000000")
+	require.NoError(t, checkTimeOfDay(segments, 80*secondMicros))
+}

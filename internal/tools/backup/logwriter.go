@@ -120,6 +120,7 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 	segment := segmentRange{w.end.Timestamp, to.Timestamp}
 	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, archiveIdentity: w.identity, CatalogVersion: to.CatalogVersion}
+	header.ClockLagMillis = kv.GetClockLag(w.client).Milliseconds()
 	writer := chunkWriter{location: w.location, namePrefix: fmt.Sprintf("%s-%016x", segment.getPrefix(), rand.Uint64()), addBytes: func(int64) {}}
 	scan, isIdle := changelog.NewScan(w.client, []kv.Span{kv.KeySpace}, segment.from, segment.to), to.CatalogVersion == w.end.CatalogVersion
 	for !scan.IsDone() {

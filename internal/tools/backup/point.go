@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
@@ -69,10 +70,25 @@ func (o Options) findRestorePoint(ctx context.Context, location Location, prefer
 		full = preferredFull
 	}
 	point, err := o.followLog(ctx, location, files, full, timestamp)
+	if err == nil && o.Time != "" && !kv.IsTimestamp(o.Time) {
+		err = checkTimeOfDay(point.segments, timestamp)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return point, nil
+}
+
+// checkTimeOfDay refuses a time of day, converted to timestamp, if segments may have commits from after it.
+func checkTimeOfDay(segments []*segmentHeader, timestamp kv.Timestamp) error {
+	for _, segment := range segments {
+		lag := time.Duration(segment.ClockLagMillis) * time.Millisecond
+		if lag > 0 && segment.To+kv.Timestamp(lag.Microseconds()) > timestamp {
+			return fmt.Errorf("the database's time was then %v behind the clocks, so later commits have lower timestamps; "+
+				"pass a timestamp instead, which for that time is about %d", lag.Round(time.Second), max(segment.From, kv.SubtractDuration(timestamp, lag)))
+		}
+	}
+	return nil
 }
 
 // readSinglePoint takes a timestamp of 0 for that of the backup.

@@ -36,6 +36,8 @@ type segmentHeader struct {
 	MaxRequestMillis uint64                 `json:"maxRequestMillis"`
 	ClusterVersion   clusterversion.Version `json:"clusterVersion"`
 	HasLifetimes     bool                   `json:"hasLifetimes,omitempty"`
+	// ClockLagMillis is kv.GetClockLag when the segment was written.
+	ClockLagMillis int64 `json:"clockLagMillis,omitzero"`
 	// VariablesTimestamp is the first write of a variable in the segment, or 0. Variables then has all of them as of To.
 	VariablesTimestamp kv.Timestamp `json:"variablesTimestamp,omitempty"`
 	Variables          *Variables   `json:"variables,omitempty"`

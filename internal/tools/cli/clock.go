@@ -16,8 +16,8 @@ func newConfirmClockCommand() *cobra.Command {
 		Use:   "confirm-clock",
 		Short: "Move the database's time forward to that of the storage nodes' clocks",
 		Long: "Move the database's time forward to that of the storage nodes' clocks.\n\n" +
-			"Once a table has a lifetime, the database follows no step of over five minutes by itself, which includes a\n" +
-			"stop of the whole cluster for that long. The rows whose expiry the step passes are gone for good, so this\n" +
+			"By itself the database follows no step of over a day. Once a table has a lifetime, it follows none of over\n" +
+			"ten seconds, nor a stop of the whole cluster of over five minutes.\n\nThe rows whose expiry the step passes are gone for good, so this\n" +
 			"machine's clock must agree with the storage nodes.",
 		Args: cobra.NoArgs,
 	}

@@ -55,7 +55,7 @@ func newClusterUpCommand(options Options) *cobra.Command {
 		if err := memory.resolveTotal(); err != nil {
 			return err
 		}
-		cluster.DivideMemory = memory.divideTotal
+		cluster.DivideMemory, cluster.StorageArguments = memory.divideTotal, []string{"--follow-clock-steps"}
 		cluster.ServerArguments, cluster.Logger = serverArguments, GetLogger(command)
 		cluster.AdminToken, cluster.JWTSecret = os.Getenv(adminTokenVariable), os.Getenv(jwtSecretVariable)
 		if *appDirectory != "" {

@@ -51,6 +51,7 @@ func newStorageCommand() *cobra.Command {
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&s.node.Tuning.Placement.MergeDelay, "merge-delay", placement.DefaultMergeDelay, "how long after its last split a small and idle region may merge with a neighbor")
 	flags.DurationVar(&s.node.Tuning.RequestRetention, "request-retention", 0, "how long after its creation a request can be retried (default 24h)")
+	flags.BoolVar(&s.node.Tuning.FollowsClockSteps, "follow-clock-steps", false, "needs no confirmation of a step of the clocks, as on a laptop; a wrong clock then removes rows for good")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
 	flags.IntVar(&s.node.Tuning.OracleRelayCount, "oracle-relays", 0, "storage nodes that relay requests to the timestamp oracle, or -1 for none (default: the square root of the number of nodes, from 100 nodes on)")
 	flags.Uint32Var((*uint32)(&s.node.MaxClusterVersion), "max-cluster-version", uint32(clusterversion.Latest), "keeps the cluster version from rising above this, so that an upgrade can still be rolled back")

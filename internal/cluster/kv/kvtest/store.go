@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -36,6 +37,8 @@ type Store struct {
 	readCount      int
 	clusterVersion clusterversion.Version
 	feed           feed
+
+	unconfirmedTime atomic.Uint64
 }
 
 // NewStore returns an empty store.
@@ -75,6 +78,12 @@ func (s *Store) GetClusterVersion() clusterversion.Version {
 	defer s.mutex.Unlock()
 	return s.clusterVersion
 }
+
+// SetUnconfirmedTime replaces the default, which is 0.
+func (s *Store) SetUnconfirmedTime(timestamp kv.Timestamp) { s.unconfirmedTime.Store(timestamp) }
+
+// GetUnconfirmedTime implements kv.Store.
+func (s *Store) GetUnconfirmedTime() kv.Timestamp { return s.unconfirmedTime.Load() }
 
 // GetFreshStamp implements kv.Store.
 func (s *Store) GetFreshStamp(time.Duration) (kv.Stamp, error) {
@@ -228,7 +237,7 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 		}
 	}
 	s.newest.Timestamp += kv.Timestamp(len(transaction.Requests))
-	if transaction.ValidUntil != 0 && s.issueStamp().Timestamp+1 >= transaction.ValidUntil {
+	if transaction.ValidUntil != 0 && max(s.issueStamp().Timestamp+1, s.GetUnconfirmedTime()) >= transaction.ValidUntil {
 		return kv.CommitResult{}, kv.ErrTooLate
 	}
 	result.Timestamp = s.applyWrites(transaction.Writes)

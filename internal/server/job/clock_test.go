@@ -1,0 +1,41 @@
+package job
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// slowClockHost has a wall clock that is behind that of the runners by lag.
+type slowClockHost struct {
+	host.Host
+	lag time.Duration
+}
+
+func (h slowClockHost) WallClock() time.Time { return time.Now().Add(-h.lag) }
+
+func TestJobRunsOnceTheDatabaseHasReachedItsDueTime(t *testing.T) {
+	for _, lag := range []time.Duration{5 * time.Millisecond, 6 * time.Minute} {
+		runFixture(t, func(f *fixture) {
+			f.store = kvtest.NewStore(slowClockHost{host.NewSystem(), lag})
+			dueTimestamp := kv.Timestamp(time.Now().UnixMicro())
+			var isPast atomic.Bool
+			f.app.Body = func(call *function.Call) (function.Outcome, error) {
+				isPast.Store(call.Snapshot.GetClock().IsPast(dueTimestamp))
+				return insertRow(call)
+			}
+			f.store.Write(newJobWrite("a"))
+			f.startRunner(f.store)
+			time.Sleep(lag + 10*time.Millisecond)
+			require.Equal(f, 1, f.countRows("a"))
+			require.True(f, isPast.Load())
+		})
+	}
+}

@@ -1,0 +1,33 @@
+package mutation
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+func TestMutationFailsWhileAnUnconfirmedStepCouldChangeIt(t *testing.T) {
+	const minuteMicros = 60_000_000
+	runFixture(t, func(t *testing.T, f *fixture) {
+		now, program := f.store.GetNewestStamp().Timestamp, newProgram()
+		for name, deadline := range map[string]kv.Timestamp{"past": now, "near": now + minuteMicros, "far": now + 10*minuteMicros} {
+			program[name] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+				return function.Outcome{Value: strconv.AppendBool(nil, call.Snapshot.GetClock().IsPast(deadline))}, nil
+			}}
+		}
+		f.catalog.SetProgram(0, program)
+		f.store.SetUnconfirmedTime(now + 5*minuteMicros)
+		f.requireFailure(t, newRequest("near", "a"), errorcode.Unavailable)
+		_, err := f.Execute(newRequest("near", "a"), testTimeout)
+		require.ErrorContains(t, err, "confirm-clock")
+		f.requireValue(t, newRequest("past", "a"), "true")
+		f.requireValue(t, newRequest("far", "a"), "false")
+		f.requireValue(t, newRequest("increment", "a"), "1")
+	})
+}

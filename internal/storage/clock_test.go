@@ -1,0 +1,105 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/knownissue"
+)
+
+// getTimeError returns how far a fresh timestamp is ahead of the true time.
+func (c *testCluster) getTimeError() time.Duration {
+	return time.UnixMicro(int64(c.getStamp().Timestamp)).Sub(c.host.WallClock())
+}
+
+func (c *testCluster) setClockOffsets(offset time.Duration) {
+	for _, node := range c.nodes {
+		node.ClockOffset = offset
+	}
+}
+
+func TestTimeIncludesAnOutageThatOneVoterOutlasts(t *testing.T) {
+	for survivorIndex := range 3 {
+		t.Run(fmt.Sprint(survivorIndex), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				require.NoError(t, c.client.GuardClock(timeout))
+				c.sleep(3 * time.Second)
+				failedIndexes := []int{(survivorIndex + 1) % 3, (survivorIndex + 2) % 3}
+				for _, nodeIndex := range failedIndexes {
+					c.nodes[nodeIndex].Kill()
+				}
+				c.sleep(6 * time.Minute)
+				for _, nodeIndex := range failedIndexes {
+					c.restartNode(nodeIndex, false)
+				}
+				c.sleep(10 * time.Second)
+				require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+				require.Zero(t, c.client.GetUnconfirmedTime())
+			})
+		})
+	}
+}
+
+func TestUnconfirmedStepRefusesOnlyCommitsThatItCouldMakeLate(t *testing.T) {
+	const step = 2 * time.Minute
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		commitWithin := func(duration time.Duration) error {
+			transaction := c.newTransaction("v", "a")
+			transaction.ValidUntil = transaction.Snapshot.Timestamp + kv.Timestamp(duration.Microseconds())
+			_, err := c.client.Commit(transaction, timeout)
+			return err
+		}
+		require.NoError(t, c.client.GuardClock(timeout))
+		c.sleep(3 * time.Second)
+		c.setClockOffsets(step)
+		for nodeIndex := range c.nodes { // a failover must not confirm the step
+			c.sleep(20 * time.Second)
+			c.restartNode(nodeIndex, false)
+			c.setClockOffsets(step)
+		}
+		c.sleep(10 * time.Second)
+		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+		require.InDelta(t, step.Seconds(), kv.GetClockLag(c.client).Seconds(), 2)
+		require.ErrorIs(t, commitWithin(step/2), kv.ErrTooLate)
+		require.NoError(t, commitWithin(2*step))
+
+		c.setClockOffsets(0)
+		c.sleep(time.Second)
+		require.NoError(t, commitWithin(step/2))
+	})
+}
+
+func TestClocksThatStayAheadExpireNoLaterRequest(t *testing.T) {
+	const retention = 3 * time.Second
+	runCluster(t, 3, storage.Tuning{VersionRetention: retention, RequestRetention: retention}, func(c *testCluster) {
+		c.sleep(time.Second)
+		c.setClockOffsets(30 * 24 * time.Hour)
+		for deadline := c.host.Now() + 10*retention; c.host.Now() < deadline; c.sleep(100 * time.Millisecond) {
+			internal := c.newTransaction("v", "a")
+			internal.Requests[0].TimeMillis = internal.Snapshot.Timestamp / 1000
+			c.commit(internal)
+		}
+		c.setClockOffsets(0)
+		c.sleep(time.Second)
+		c.write("v", "a")
+	})
+}
+
+func TestKnownIssueStepDuringAStopOfAllVotersIsFollowed(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		require.NoError(t, c.client.GuardClock(timeout))
+		c.restartAllNodes(false)
+		c.setClockOffsets(4 * time.Minute)
+		c.sleep(10 * time.Second)
+		var violation error
+		if timeError := c.getTimeError(); timeError > time.Minute {
+			violation = fmt.Errorf("timestamps are %v ahead, so rows expire that much too early", timeError)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
