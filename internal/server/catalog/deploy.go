@@ -37,6 +37,8 @@ type Deployment struct {
 type DeployOptions struct {
 	// AllowsBreakingChanges permits each Change that IsBreaking.
 	AllowsBreakingChanges bool
+	// KeepsRows refuses a lifetime that would remove an existing row at once, even with AllowsBreakingChanges.
+	KeepsRows bool
 	// AllowsUnreadableRows skips the check of the rows against their Go types in the first upgrade of a legacy Go version.
 	AllowsUnreadableRows bool
 	// IsDryRun stops before anything is stored, and so before the rows are checked.

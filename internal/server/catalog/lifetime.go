@@ -104,6 +104,7 @@ func (l *changeList) compareLifetimes(subject string, previous, next *schema.Lif
 func describeLifetime(lifetime *schema.Lifetime) string { return "rows expire " + lifetime.String() }
 
 // countRemovedRows adds to r.changes how many rows each shorter lifetime of next would remove now, and sets r.awaitsRewrite.
+// It applies r.KeepsRows.
 func (r *rollout) countRemovedRows(active, next *release, at kv.Stamp) error {
 	if !next.hasLifetime() {
 		return nil
@@ -114,34 +115,37 @@ func (r *rollout) countRemovedRows(active, next *release, at kv.Stamp) error {
 		if !exists || !previous.MayOutlast(table.Lifetime) {
 			continue
 		}
-		summary, err := describeExpiredRows(r.Store, at, table)
+		summary, mayRemoveRows, err := describeExpiredRows(r.Store, at, table)
 		if err != nil {
 			return fmt.Errorf("count the expired rows of table %q: %w", table.Name, err)
 		}
 		changeIndex := slices.Index(r.changes, Change{changed, "table " + table.Name, describeLifetime(table.Lifetime), true})
 		r.changes[changeIndex].Detail += ", which removes " + summary
+		if mayRemoveRows && r.KeepsRows {
+			return newRefusal("nothing was deployed; pass --allow-breaking to remove rows for good:\n%v", r.changes[changeIndex])
+		}
 		r.awaitsRewrite = true
 	}
 	return nil
 }
 
 // describeExpiredRows counts the stored rows that have expired under the lifetime of table.
-func describeExpiredRows(store kv.Store, at kv.Stamp, table *schema.Table) (string, error) {
+func describeExpiredRows(store kv.Store, at kv.Stamp, table *schema.Table) (summary string, mayRemoveRows bool, _ error) {
 	var rowCount, expiredCount int
 	columnID := table.FindColumn(table.Lifetime.Field).ID
 	fields, span := make([]value.Value, columnID+1), table.Primary.GetSpan()
 	for deadline := time.Now().Add(maxCountTime); span.Start != nil; {
 		if time.Now().After(deadline) {
-			return fmt.Sprintf("%s now, of the first %s; the rest were not counted", english.Plural(expiredCount, "row", ""), humanize.Comma(int64(rowCount))), nil
+			return fmt.Sprintf("%s now, of the first %s; the rest were not counted", english.Plural(expiredCount, "row", ""), humanize.Comma(int64(rowCount))), true, nil
 		}
 		page, err := readFirstPairs(store, at, kv.ReadRange{Span: span})
 		if err != nil {
-			return "", err
+			return "", false, err
 		}
 		for _, pair := range page.Pairs {
 			row, _ := kv.SplitExpiry(pair.Key, pair.Value)
 			if fields[columnID], err = value.Row(row).Get(columnID); err != nil {
-				return "", err
+				return "", false, err
 			}
 			if expiry := table.ComputeExpiry(fields); expiry != 0 && expiry <= at.Timestamp {
 				expiredCount++
@@ -149,5 +153,5 @@ func describeExpiredRows(store kv.Store, at kv.Stamp, table *schema.Table) (stri
 		}
 		rowCount, span.Start = rowCount+len(page.Pairs), page.ResumeKey
 	}
-	return fmt.Sprintf("%s now, of %s", english.Plural(expiredCount, "row", ""), humanize.Comma(int64(rowCount))), nil
+	return fmt.Sprintf("%s now, of %s", english.Plural(expiredCount, "row", ""), humanize.Comma(int64(rowCount))), expiredCount > 0, nil
 }

@@ -186,6 +186,17 @@ func TestShorterLifetimeIsBreakingAndCountsItsRows(t *testing.T) {
 	c.requireCount(0)
 }
 
+func TestEditThatKeepsRowsIsRefusedOnlyIfItRemovesSome(t *testing.T) {
+	c := startOfferCluster(t, "30h")
+	c.mustPutOffers(0, 5, 4*time.Hour)
+	options := catalog.DeployOptions{AllowsBreakingChanges: true, KeepsRows: true}
+	_, err := c.Deploy(t.Context(), []byte("3h"), options)
+	require.ErrorContains(t, err, "which removes 5 rows now, of 5")
+	_, err = c.Deploy(t.Context(), []byte("5h"), options)
+	require.NoError(t, err)
+	c.requireCount(5)
+}
+
 func TestRepeatedDeployWaitsForTheShorterLifetime(t *testing.T) {
 	c := startOfferCluster(t, "never")
 	c.mustPutOffers(0, 2500, 3*time.Hour)

@@ -30,7 +30,7 @@ type devCommand struct {
 }
 
 func newDevCommand(options Options) *cobra.Command {
-	// In development, a breaking change is an ordinary edit.
+	// In development, a breaking change is an ordinary edit, unless it removes rows.
 	d := devCommand{options: options, deployOptions: catalog.DeployOptions{AllowsBreakingChanges: true}}
 	command := &cobra.Command{
 		Use:   "dev",
@@ -38,7 +38,11 @@ func newDevCommand(options Options) *cobra.Command {
 		Long: "Run an app for development: one process, one replica.\n\n" +
 			"A saved TypeScript file is deployed at once. The files in the app's public directory are served as a web site.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return d.run(command) },
+	}
+	allowsRemoval := command.Flags().Bool("allow-breaking", false, "also deploy a lifetime that removes existing rows")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		d.deployOptions.KeepsRows = !*allowsRemoval
+		return d.run(command)
 	}
 	d.register(command)
 	defaultAppDirectory := "."
