@@ -47,12 +47,16 @@ type actionCall struct {
 
 func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 	for failureCount := 1; ; failureCount++ {
-		target, token, err := a.waitForConnection(ctx)
+		current, token, err := a.waitForConnection(ctx)
 		if err != nil {
 			return nil, err
 		}
-		a.call.RequestID = cmp.Or(a.call.RequestID, protocol.NewRequestID())
-		response, err := a.send(ctx, target, token)
+		a.call.RequestID = cmp.Or(a.call.RequestID, current.serverClock.newRequestID())
+		response, err := a.send(ctx, current.server, token)
+		if a.hasCallerChanged() { // the answer is for the previous caller
+			a.isInDoubt = true
+			return nil, newCallerChangeError()
+		}
 		delay := getBackoff(failureCount - 1)
 		switch failure := response.Error; {
 		case err != nil:
@@ -72,11 +76,14 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 	}
 }
 
-func (a *actionCall) waitForConnection(ctx context.Context) (_ server, token string, err error) {
+func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, token string, err error) {
 	for c := a.client; ctx.Err() == nil; _ = sleep(ctx, connectionPollInterval) {
 		c.mutex.Lock()
 		current, caller := c.connection, c.identity
-		if current != nil {
+		if current != nil && current.serverClock.isOutdated() {
+			current.close(errClockStep)
+			current = nil
+		} else if current != nil {
 			token = current.token
 		}
 		c.mutex.Unlock()
@@ -84,11 +91,17 @@ func (a *actionCall) waitForConnection(ctx context.Context) (_ server, token str
 			continue
 		}
 		if *a.caller != *caller {
-			return server{}, "", protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the action was answered")
+			return nil, "", newCallerChangeError()
 		}
-		return current.server, token, nil
+		return current, token, nil
 	}
-	return server{}, "", context.Cause(ctx)
+	return nil, "", context.Cause(ctx)
+}
+
+func (a *actionCall) hasCallerChanged() bool {
+	a.client.mutex.Lock()
+	defer a.client.mutex.Unlock()
+	return *a.caller != *a.client.identity
 }
 
 // send returns an error unless a server has answered.

@@ -31,6 +31,7 @@ type connection struct {
 	client               *Client
 	socket               net.Conn
 	server               server
+	serverClock          serverClock
 	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc

@@ -23,6 +23,8 @@ type dialedSocket struct {
 	server server
 	socket net.Conn
 	hello  protocol.Response
+	// dialTime precedes the server's reading of its clock for hello.
+	dialTime time.Time
 	// received holds all bytes that followed the handshake, for the connection to read again.
 	received []byte
 }
@@ -43,11 +45,12 @@ func (c *Client) dialServer(ctx context.Context, target server, connectTimeout t
 		}
 		return socket, err
 	}}
+	dialTime := time.Now()
 	socket, buffered, _, err := dialer.Dial(ctx, target.getSyncURL(&c.options))
 	if err != nil {
 		return nil, err
 	}
-	d := &dialedSocket{server: target, socket: socket}
+	d := &dialedSocket{server: target, socket: socket, dialTime: dialTime}
 	var source io.Reader = socket
 	if buffered != nil { // the first read takes all of it
 		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), socket)

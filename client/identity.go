@@ -4,6 +4,9 @@ import (
 	"fmt"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // identity is what the server scopes request ids to. The zero value is an anonymous caller.
@@ -21,6 +24,10 @@ func (c *Client) setIdentity(token string) {
 			pending.identity = c.identity
 		}
 	}
+}
+
+func newCallerChangeError() *Error {
+	return protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the call was answered")
 }
 
 // parseIdentity does not verify the token: the server closes the connection if it is invalid.

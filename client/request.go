@@ -33,7 +33,7 @@ type request struct {
 	ctx          context.Context // of the call
 	stopWatching func() bool
 	isInFlight   bool
-	needsHome    bool      // its id is generated, and has not been sent
+	needsID      bool      // it is a mutation that gets its id at the first attempt, since an id expires by its own age
 	hasCallerID  bool      // the caller chose line.RequestID, so another call may commit it
 	isRefused    bool      // retryRequest has yet to decide on another attempt
 	isInDoubt    bool      // an earlier attempt may have committed
@@ -101,9 +101,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	if len(c.requests) >= maxPendingRequests {
 		return pending.describeAbort(protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests)))
 	}
-	if line.Type == protocol.TypeMutation && line.RequestID == "" {
-		line.RequestID, pending.needsHome = protocol.NewRequestID(), true
-	}
+	pending.needsID = line.Type == protocol.TypeMutation && line.RequestID == ""
 	c.lastID++
 	line.ID = c.lastID
 	pending.line, pending.identity = line, c.identity
@@ -120,10 +118,12 @@ func (c *Client) sendRequest(pending *request) {
 	case current == nil || current.drainCause != nil || pending.isInFlight || pending.isRefused || c.requests[pending.line.ID] != pending:
 	case pending.ctx.Err() != nil: // abandonRequest is about to run, and an attempt would put the outcome in doubt
 	case *pending.identity != *c.identity:
-		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
+		go c.abandonRequest(pending, newCallerChangeError())
+	case pending.needsID && current.serverClock.isOutdated():
+		current.close(errClockStep)
 	case c.acquireSlot(pending):
-		if pending.needsHome {
-			pending.line.RequestID, pending.needsHome = c.homeRules.AddHome(pending.line.RequestID, pending.line.Call), false
+		if pending.needsID {
+			pending.line.RequestID, pending.needsID = c.homeRules.AddHome(current.serverClock.newRequestID(), pending.line.Call), false
 		}
 		pending.isInFlight = true
 		current.enqueue(len(current.output), outputItem{payload: encodeLine(&pending.line), request: pending})
@@ -150,6 +150,12 @@ func (c *Client) removeRequest(pending *request) bool {
 // handleReply requires the mutex.
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	pending.isInFlight = false
+	if *pending.identity != *c.identity { // the answer is for the previous caller
+		pending.isInDoubt = true
+		c.removeRequest(pending)
+		c.queueCallback(callback{run: func() { pending.onDone(Result{}, pending.describeAbort(newCallerChangeError())) }})
+		return
+	}
 	result, failure := Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, response.Error
 	if failure == nil || failure.Code != errorcode.Overloaded {
 		c.growWindow(pending)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
@@ -40,6 +43,63 @@ func TestRequestIDHasTheTimeOfACorrectedClock(t *testing.T) {
 		requestID := uuid.MustParse(m.servers[testURLs[0]].requests[0].RequestID)
 		require.WithinDuration(m.t, time.Now(), time.Unix(requestID.Time().UnixTime()), time.Millisecond)
 		require.EqualValues(m.t, 7, requestID.Version())
+	})
+}
+
+func TestRequestIDHasTheServersTimeOfTheFirstAttempt(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		server, serverTime := m.servers[testURLs[0]], time.Now().Add(72*time.Hour)
+		server.isDown, server.hello.WallClockMillis = true, serverTime.UnixMilli()
+		m.connect(Options{URLs: testURLs[:1]})
+		m.client.MutateAsync(context.Background(), "m:m", nil, func(Result, error) {})
+		m.advanceTime(time.Minute)
+		server.isDown = false
+		m.advanceTime(time.Minute)
+		requestID := uuid.MustParse(server.requests[0].RequestID)
+		require.WithinDuration(m.t, serverTime, time.Unix(requestID.Time().UnixTime()), time.Second)
+	})
+}
+
+func TestAnswerDoesNotReachAnotherCaller(t *testing.T) {
+	for requestType, expectedCode := range map[string]errorcode.Code{protocol.TypeQuery: errorcode.Unauthenticated, protocol.TypeMutation: errorcode.OutcomeUnknown} {
+		runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+			var token atomic.Value
+			token.Store("ann")
+			m.connect(Options{URLs: testURLs[:1], GetToken: func(context.Context) (string, error) { return token.Load().(string), nil }})
+			done := make(chan error, 1)
+			require.NoError(m.t, m.client.startRequest(context.Background(), protocol.Request{Type: requestType}, "m:f", nil, func(_ Result, err error) { done <- err }))
+			token.Store("bob")
+			m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: 1000})
+			m.advanceTime(time.Second)
+			m.send(protocol.Response{Type: protocol.TypeReply, ID: m.servers[testURLs[0]].requests[1].ID, Timestamp: 1, Value: []byte(`"private"`)})
+			var failure *Error
+			require.ErrorAs(m.t, <-done, &failure)
+			require.Equal(m.t, expectedCode, failure.Code)
+		})
+	}
+}
+
+func TestActionResultDoesNotReachAnotherCaller(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		var token atomic.Value
+		token.Store("ann")
+		m.connect(Options{URLs: testURLs[:1], GetToken: func(context.Context) (string, error) { return token.Load().(string), nil }})
+		local, remote := net.Pipe()
+		m.client.actionTransport.DialContext = func(context.Context, string, string) (net.Conn, error) { return local, nil }
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		done := make(chan error, 1)
+		go func() {
+			_, err := m.client.RunAction(context.Background(), "m:a", nil)
+			done <- err
+		}()
+		token.Store("bob")
+		m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: 1000})
+		m.advanceTime(time.Second)
+		_, err := io.WriteString(remote, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 11\r\n\r\n{\"value\":1}")
+		require.NoError(m.t, err)
+		var failure *Error
+		require.ErrorAs(m.t, <-done, &failure)
+		require.Equal(m.t, errorcode.OutcomeUnknown, failure.Code)
 	})
 }
 

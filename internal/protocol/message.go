@@ -99,6 +99,7 @@ type Response struct {
 	LagMillis               uint64          `json:"lagMs,omitempty"`
 	Version                 int             `json:"version,omitempty"`
 	HeartbeatIntervalMillis int64           `json:"heartbeatIntervalMs,omitempty"`
+	WallClockMillis         int64           `json:"wallClockMs,omitempty"`
 	DelayMillis             int64           `json:"delayMs,omitempty"`
 	IsAvoided               bool            `json:"avoid,omitempty"`
 	ServerURLs              []string        `json:"servers,omitempty"`

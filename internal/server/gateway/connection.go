@@ -12,6 +12,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -118,7 +119,7 @@ func (c *connection) open(stream net.Conn) error {
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
 		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.getHeartbeatInterval(&c.lease).Milliseconds(),
-		Homes:       c.takeHomeRules(),
+		Homes: c.takeHomeRules(), WallClockMillis: host.GetWallClock().UnixMilli(),
 		DelayMillis: plan.GetReportedDelay().Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()
