@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { v7 } from "uuid";
-import type { ResultOf } from "readset/client";
+import type { ReadsetError, ResultOf } from "readset/client";
 import { api } from "./api";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { startTestApp, type Cluster } from "./support/cluster";
@@ -70,6 +70,29 @@ test("an action runs as the client's user, and its error reaches the client", as
   await assert.rejects(client.action(api.tasks.put, { id: "a", list: "a", rank: 1 }), { code: "invalid_request" });
   assert.equal(service.requests.length, 0);
 });
+
+for (const isNamed of [true, false]) {
+  test(`an action's result reaches only its own user after setAuth (isNamed: ${isNamed})`, async (t) => {
+    const service = await startMockService(t);
+    const auth = { getToken: () => cluster.signToken("ada"), ...(isNamed && { user: "ada" }) };
+    const client = createClient(t, { urls: cluster.urls, ...auth });
+    for (const [user, expected] of [
+      ["ada", "private"],
+      ["ben", "outcome_unknown"],
+    ] as const) {
+      const outcome = client.action(api.actions.relay, { url: service.url }).then(
+        ({ value }) => value,
+        (error: ReadsetError) => error.code,
+      );
+      const { response } = await service.receive();
+      // The action's answer usually arrives before the token.
+      const getToken = () => setTimeout(300, cluster.signToken(user));
+      client.setAuth(isNamed ? { user, getToken } : getToken);
+      response.end("private");
+      assert.equal(await outcome, expected);
+    }
+  });
+}
 
 test("an action waits for a connection, and is not repeated when its answer is lost", async (t) => {
   const [service, proxy] = [await startMockService(t), await startProxy(cluster.urls[0]!)];
@@ -297,4 +320,13 @@ test("mutations take effect once and in order while one server is paused and ano
     assert.deepEqual(entries, expected.slice(0, index));
     assert.ok(timestamp >= (shown[index - 1]?.timestamp ?? 0));
   });
+});
+
+test("a device whose date is three days behind runs mutations and actions", async (t) => {
+  const [service, readTimeMs] = [await startMockService(t), Date.now];
+  t.mock.method(Date, "now", () => readTimeMs() - 3 * 24 * 3600_000);
+  const client = createClient(t, { urls: cluster.urls });
+  await client.mutate(api.logs.append, { id: t.name, entry: 1 });
+  void service.receive().then(({ response }) => response.end("done"));
+  assert.deepEqual(await client.action(api.actions.relay, { url: service.url }), { value: "done" });
 });

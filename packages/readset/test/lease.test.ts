@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import type { OptimisticStore } from "readset/client";
 import { Lease } from "../src/client/lease";
 import { connectToMock, createClient } from "./support/mock-server";
 import { waitUntil } from "./support/wait";
@@ -68,6 +69,58 @@ test("a listener is told of the end of the lease, of its renewal, and of a label
   await waitUntil(() => states.length === 2);
   await connection.send(makeRenewal(), { type: "unchanged", id, timestamp: 2, stale: true });
   assert.deepEqual(states, ["1", "1 stale", "1", "2 stale"]);
+});
+
+test("a listener is told of the renewal that ends a lapse which only getState has shown", async (t) => {
+  const { client, connection, clock, makeRenewal } = await connectWithMockClocks(t);
+  // As React does, each reader keeps the last state that it has read or received.
+  const shown: boolean[] = [];
+  const subscriptions = [
+    client.subscribe("m:q", {}, ({ isStale }) => (shown[0] = isStale)),
+    client.subscribePaginated("m:page", {}, { initialNumItems: 1 }, ({ isStale }) => (shown[1] = isStale)),
+  ];
+  const value = { page: [], isDone: true };
+  await connection.send(
+    ...(await connection.receiveMany(2)).map(({ id }) => ({ type: "result", id, timestamp: 1, value })),
+  );
+  clock.monotonicMs += 11 * MINUTE_MS;
+  subscriptions.forEach((subscription, index) => (shown[index] = subscription.getState().isStale));
+  assert.deepEqual(shown, [true, true]);
+  await connection.send(makeRenewal());
+  assert.deepEqual(shown, [false, false]);
+});
+
+test("a listener is told when the lease of a value ends that an optimistic update holds back", async (t) => {
+  const { client, connection, makeRenewal } = await connectWithMockClocks(t);
+  const states: string[] = [];
+  client.subscribe("m:q", {}, ({ value, isStale }) => states.push(`${String(value)}${isStale ? " stale" : ""}`));
+  const { id } = await connection.receive();
+  await connection.send({ type: "result", id, timestamp: 1, value: "x" });
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const optimisticUpdate = (store: OptimisticStore) => store.updateQuery("m:q", () => "y");
+  client.mutate("m:m", {}, { optimisticUpdate }).catch(() => undefined);
+  t.mock.timers.reset(); // discards the timer of an overdue reply
+  const change = { type: "result", id, timestamp: 2, value: "z" };
+  // The allowance for drift takes 600 ms of this lease.
+  await connection.send(makeRenewal(10 * MINUTE_MS - 1100), change, makeRenewal());
+  await waitUntil(() => states.length === 3);
+  assert.deepEqual(states, ["x", "y", "y stale"]);
+});
+
+test("a subscription is stale once it or its client has closed, and the client tells its listeners", async (t) => {
+  const { client, connection } = await connectWithMockClocks(t);
+  const states: boolean[] = [];
+  const closed = client.subscribe("m:closed", {});
+  client.subscribe("m:open", {}, ({ isStale }) => states.push(isStale));
+  const list = client.subscribePaginated("m:page", {}, { initialNumItems: 1 }, ({ isStale }) => states.push(isStale));
+  const value = { page: [], isDone: true };
+  await connection.send(
+    ...(await connection.receiveMany(3)).map(({ id }) => ({ type: "result", id, timestamp: 1, value })),
+  );
+  closed.close();
+  assert.equal(closed.getState().isStale, true);
+  client.close();
+  assert.deepEqual([states, list.getState().isStale], [[false, false, true, true], true]);
 });
 
 test("a slow listener gets only the newest of the late values, as stale", async (t) => {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test, type TestContext } from "node:test";
-import { ReadsetClient, type ClientOptions, type QueryState } from "readset/client";
+import { ReadsetClient, type ClientOptions, type QueryState, type Subscription } from "readset/client";
 import { ada, ben, startDevice } from "./support/device";
 import { createClient, makeErrorLine } from "./support/mock-server";
 import type { MemoryStorage } from "./support/storage";
@@ -165,3 +165,100 @@ test("options that cannot work are refused or reported", async (t) => {
   const { storageError } = createClient(t, { urls: server.url, persistQueries: true }).getConnectionState();
   assert.match(String(storageError), /needs the option storage/);
 });
+
+test("a sign-out removes the stored results of a user whom this client has not named", async (t) => {
+  const { server, storage } = await startDeviceWithResult(t);
+  createClient(t, { urls: server.url, storage, persistQueries: true }).setAuth(undefined);
+  await waitUntil(() => listResults(storage).length === 0);
+});
+
+test("a subscription that opens again does not restore a result that the client has replaced", async (t) => {
+  const { client, connect } = await (await startDeviceWithResult(t)).startClient();
+  const first = client.subscribe("m:q", {});
+  const connection = await connect();
+  const { id } = await connection.receive();
+  await connection.send({ type: "unchanged", id, timestamp: 6 });
+  const second = new Promise<Subscription<QueryState<unknown>>>((resolve) => {
+    const watcher = client.subscribe("m:q", {}, ({ value }) => {
+      if (value !== "new") return;
+      for (const subscription of [first, watcher]) subscription.close();
+      resolve(client.subscribe("m:q", {}));
+    });
+  });
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 7, value: "new" });
+  assert.deepEqual(await waitForValue(await second), { ...STALE_STATE, value: "new", timestamp: 7 });
+});
+
+test("two clients that store a result at the same time leave the newer", async (t) => {
+  const { storage, startClient } = await startDeviceWithResult(t);
+  const answers: (() => Promise<void>)[] = [];
+  for (const timestamp of [7, 6]) {
+    const { client, connect } = await startClient();
+    await waitForValue(client.subscribe("m:q", {}));
+    const connection = await connect();
+    const { id } = await connection.receive();
+    answers.push(() => connection.send({ type: "result", id, timestamp, value: timestamp }));
+  }
+  const finishWrites = storage.holdWrites();
+  for (const answer of answers) await answer();
+  finishWrites();
+  await waitUntil(() => listResults(storage).length <= 1 && listResults(storage)[0]?.[1] !== VALUE_TEXT);
+  assert.deepEqual(
+    listResults(storage).map(([, text]) => text),
+    ["7"],
+  );
+});
+
+const makePage = (...page: string[]) => ({ page, isDone: false, continueCursor: "cursor" });
+
+/** Returns a device on which a list has stored the page ["a"] at the label 50, and that list, which is still open. */
+async function startDeviceWithList(t: TestContext) {
+  const device = await startDevice(t);
+  async function openList() {
+    const { client, connect } = await device.startClient({ persistQueries: true, maxStalenessMs: 3_600_000 });
+    return { client, connect, list: client.subscribePaginated("m:page", { depot: 1 }, { initialNumItems: 1 }) };
+  }
+  const { client, connect, list } = await openList();
+  const connection = await connect();
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 50, value: makePage("a") });
+  await waitUntil(() => listResults(device.storage).length === 1);
+  return { storage: device.storage, client, connection, list, openList };
+}
+
+test("after loadMore, a list still updates its stored first page, and an error removes it", async (t) => {
+  const { storage, client, connection, list, openList } = await startDeviceWithList(t);
+  list.loadMore(1);
+  const { id } = await connection.receive();
+  const value = [{ value: makePage("changed") }, { value: makePage("b") }];
+  await connection.send({ type: "result", id, timestamp: 51, value });
+  await waitUntil(() => listResults(storage).every(([, text]) => text.includes("changed")));
+  const { results, timestamp } = await (await openList()).list.waitForTimestamp(1);
+  assert.deepEqual([results, timestamp, listResults(storage).length], [["changed"], 51, 1]);
+
+  await connection.send(makeErrorLine(id, "function_error", { timestamp: 52 }));
+  client.close();
+  await waitUntil(() => listResults(storage).length === 0);
+});
+
+for (const pageCount of [1, 2]) {
+  test(`a list of ${pageCount} pages loads from a cluster that has not reached its stored label`, async (t) => {
+    const { storage, client, openList } = await startDeviceWithList(t);
+    client.close();
+    const { connect, list } = await openList();
+    await list.waitForTimestamp(50);
+    if (pageCount === 2) list.loadMore(1);
+    const connection = await connect();
+    await waitUntil(async () => {
+      for (const { type, id, resume, group } of connection.unreadLines.splice(0)) {
+        if (type !== "subscribe") continue;
+        const value = group ? [{ value: makePage("new") }, { value: makePage() }] : makePage("new");
+        const refusal = makeErrorLine(id, "invalid_request", { ended: true });
+        await connection.send(resume ? refusal : { type: "result", id, timestamp: 2, value });
+      }
+      return list.getState().results[0] === "new";
+    });
+    const { status, timestamp, isStale } = list.getState();
+    assert.deepEqual([status, timestamp, isStale], ["CanLoadMore", 2, false]);
+    await waitUntil(() => listResults(storage).every(([, text]) => text.includes("new")));
+  });
+}

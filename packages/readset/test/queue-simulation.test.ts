@@ -18,6 +18,9 @@ interface Scenario {
   retentionMs?: number;
   clearsStorage?: boolean;
   changesUser?: boolean;
+  /** The device's clock is set to each of these errors at any time, also while it is connected. */
+  clockErrorsMs?: number[];
+  hasRateLimit?: boolean;
 }
 
 const SCENARIOS: Scenario[] = [
@@ -37,6 +40,19 @@ const SCENARIOS: Scenario[] = [
     storageFaults: ["full", "readOnly", "unreadable", "flaky", "stalled"],
     clockStepsMs: [HOUR_MS / 3, 2 * HOUR_MS, 30 * HOUR_MS],
   },
+  {
+    name: "wrong clocks",
+    storageFaults: ["full"],
+    clockStepsMs: [HOUR_MS / 3],
+    clockErrorsMs: [0, HOUR_MS / 6, -HOUR_MS / 6, 72 * HOUR_MS, -72 * HOUR_MS],
+  },
+  { name: "a rate limit", storageFaults: [], clockStepsMs: [30 * HOUR_MS], hasRateLimit: true },
+  {
+    name: "a rate limit and every storage fault",
+    storageFaults: ["full", "readOnly", "unreadable", "flaky", "stalled"],
+    clockStepsMs: [2 * HOUR_MS],
+    hasRateLimit: true,
+  },
 ];
 
 /** One `getToken` of one client. A `setAuth` leaves the stored mutations to any client of their user. */
@@ -54,6 +70,8 @@ interface CallHistory {
   /** The wall clock has stepped by this much since a client first listed a request id or the status "sent". */
   requestIdAgeMs: number;
   wasCleared: boolean;
+  /** It was stored while its client had no connection. */
+  wasBacklog: boolean;
   /** Of its promise, and from every `onRestoredOutcome`. */
   outcomes: { code: string; message: string }[];
 }
@@ -101,6 +119,7 @@ async function runScenario(scenario: Scenario, seed: number): Promise<void> {
       for (const { functionName, isStored, isRestored, requestId, status } of pending) {
         const call = calls.get(functionName)!;
         call.wasStored ||= isStored && (!isRestored || status === "queued");
+        call.wasBacklog ||= isStored && client.getConnectionState().status !== "connected";
         call.hasRequestId ||= requestId !== undefined || status === "sent";
       }
     });
@@ -113,7 +132,7 @@ async function runScenario(scenario: Scenario, seed: number): Promise<void> {
   }
   function startMutation({ client, signIn }: Tab): void {
     const [functionName, controller] = [`m:${calls.size}`, new AbortController()];
-    const flags = { wasStored: false, hasRequestId: false, wasCleared: false };
+    const flags = { wasStored: false, hasRequestId: false, wasCleared: false, wasBacklog: false };
     calls.set(functionName, {
       functionName,
       signIn,
@@ -162,6 +181,10 @@ async function runScenario(scenario: Scenario, seed: number): Promise<void> {
     },
     () => (simulation.storageFault = simulation.drawItem(["none", ...scenario.storageFaults])),
   ];
+  simulation.hasRateLimit = scenario.hasRateLimit ?? false;
+  if (scenario.clockErrorsMs) {
+    steps.push(() => (simulation.deviceClockErrorMs = simulation.drawItem(scenario.clockErrorsMs!)));
+  }
   if (scenario.clearsStorage) {
     steps.push(() => {
       simulation.items.clear();
@@ -219,7 +242,8 @@ function checkHistory(scenario: Scenario, calls: CallHistory[], commits: Simulat
       // On a full storage, an id may be an hour from its expiry at its first attempt.
       const minRetryMs = scenario.storageFaults.length > 0 ? HOUR_MS : (scenario.retentionMs ?? 24 * HOUR_MS);
       const mayFail = call.requestIdAgeMs >= minRetryMs;
-      const isExcused = !call.wasStored || mayBeAborted || call.wasCleared || mayFail;
+      const isRateLimited = !call.wasBacklog && outcomes.some(({ message }) => message.includes("rate_limited"));
+      const isExcused = !call.wasStored || mayBeAborted || call.wasCleared || mayFail || isRateLimited;
       assert.ok(isExcused, `${description} was stored, and is lost`);
       continue;
     }

@@ -1,7 +1,7 @@
 import { getBackoffMs } from "./backoff.js";
 import { ReadsetError, toError } from "./errors.js";
 import { getAbortReason } from "./platform.js";
-import { createRequestId, decodeError, type Call, type ErrorBody } from "./protocol.js";
+import { createDatedRequestId, decodeError, type Call, type ErrorBody } from "./protocol.js";
 
 /** How often an action that waits for a connection looks for one. */
 const CONNECTION_POLL_MS = 25;
@@ -10,17 +10,23 @@ const CONNECTION_POLL_MS = 25;
 export interface ActionTarget {
   readonly url: string;
   readonly token: string;
+  /** The server's time of day. */
+  readonly timeMs: number;
+}
+
+export interface ActionCaller {
+  /** Returns undefined while there is no connection. */
+  findTarget(): ActionTarget | undefined;
+  /** False from a `setAuth` without a user until its first token, which may be another user's. */
+  isUserKnown(): boolean;
 }
 
 type Answer = { value: unknown; error?: undefined } | { error: ErrorBody };
 
-/**
- * Runs an action at most once, over HTTP: all its requests have one id, of which a cluster starts at most one.
- * `findTarget` returns undefined while there is no connection, and throws if the call must end.
- */
+/** Runs an action at most once, over HTTP: all its requests have one id, of which a cluster starts at most one. */
 export async function runAction(
   call: Call,
-  findTarget: () => ActionTarget | undefined,
+  caller: ActionCaller,
   signals: readonly AbortSignal[],
 ): Promise<{ value: unknown }> {
   const lifetime = new AbortController();
@@ -31,14 +37,16 @@ export async function runAction(
   try {
     for (let failureCount = 0; ;) {
       for (const signal of signals) if (signal.aborted) throw getAbortReason(signal);
-      const target = findTarget();
+      const target = caller.findTarget();
       if (target === undefined) {
         await sleep(CONNECTION_POLL_MS, lifetime.signal);
         continue;
       }
-      requestId ??= createRequestId();
+      requestId ??= createDatedRequestId(target.timeMs);
       const answer = await sendRequest(target, JSON.stringify({ ...call, requestId }), lifetime.signal);
-      if (answer === undefined) isInDoubt = true;
+      // A change of the user aborts the call, whose answer must not reach the next user.
+      while (!caller.isUserKnown() && !lifetime.signal.aborted) await sleep(CONNECTION_POLL_MS, lifetime.signal);
+      if (answer === undefined || lifetime.signal.aborted) isInDoubt = true;
       else if (answer.error === undefined) return { value: answer.value };
       else if (!answer.error.retryable) {
         // Only a request that has started the action gets one of these errors, so no other has started it.

@@ -1,4 +1,4 @@
-import type { PaginationResult } from "../server/pagination.js";
+import type { PaginationOptions, PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
 import { runAction } from "./actions.js";
 import { ClusterStorage, hashServerUrls } from "./cluster-storage.js";
@@ -111,8 +111,8 @@ export class ReadsetClient {
   readonly #paginators = new Set<{ reset(): void; dropPreviousValue(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
-  /** Has a controller for each action in progress, which `close` aborts. */
-  readonly #actions = new Set<AbortController>();
+  /** The caller of each action in progress, by a controller that `close` and a change of the user abort. */
+  readonly #actions = new Map<AbortController, Identity>();
   #state: ConnectionState;
   /** Computed on demand, since the queue may be long. */
   #pendingMutations: readonly PendingMutation[] | undefined;
@@ -179,7 +179,7 @@ export class ReadsetClient {
     // A module that also runs on a server, to render the page there, must not throw.
     if (persistQueries && !storage)
       reportStorageError(new Error("persistQueries needs the option storage in this runtime"));
-    this.#results?.setUser(this.#identity.key);
+    this.#results?.setUser(this.#identity.key, { isStart: true });
     this.#tab = new Tab(serverHashes.join(), {
       handleUserChange: (userKey) => this.#handleTabUserChange(userKey),
       handlePageShow: () => {
@@ -187,7 +187,10 @@ export class ReadsetClient {
         this.#mutations.handlePageShow();
       },
       handleOnline: () => this.#connection.retryNow(),
-      handlePageHide: () => this.#results?.flush(),
+      handlePageHide: () => {
+        this.#mutations.handlePageHide();
+        this.#results?.flush();
+      },
     });
     if (user !== undefined) this.#tab.recordUser(this.#identity.key!);
     this.#selectRequests();
@@ -228,6 +231,12 @@ export class ReadsetClient {
     listener: (state: PaginatedState<ItemOf<Query>>) => void = () => undefined,
   ): PaginatedSubscription<ItemOf<Query>> {
     const call = copyCalls(this.#createCall(query, args));
+    const createPageCall = (paginationOpts: PaginationOptions) => ({
+      ...call,
+      args: { ...(call.args as object), paginationOpts },
+    });
+    const createFirstPageCall = ({ numItems }: PaginationOptions) =>
+      copyCalls(createPageCall({ cursor: null, numItems }));
     const paginator: Paginator<ItemOf<Query>> = this.#openObserver(
       `pages ${call.function}`,
       options,
@@ -236,11 +245,11 @@ export class ReadsetClient {
           {
             subscribePages: (pages, onChange, resumeTimestamp) =>
               this.#registry.subscribe(
-                pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
+                pages.map(createPageCall),
                 (values) => values as PaginationResult<ItemOf<Query>>[],
                 onChange,
                 options,
-                resumeTimestamp,
+                { resumeTimestamp, firstPageCall: pages.length > 1 ? createFirstPageCall(pages[0]!) : undefined },
               ),
             freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),
           },
@@ -300,6 +309,7 @@ export class ReadsetClient {
         identity: this.#identity,
         signal,
         onPossibleCommit: () => layer && this.#registry.pinLayer(layer),
+        onPostponed: () => layer && this.#registry.unpinLayer(layer),
         onSettled: (outcome) => {
           if (layer) this.#registry.settleLayer(layer, outcome instanceof Error ? 0 : outcome.timestamp);
           this.#updateState({});
@@ -322,17 +332,15 @@ export class ReadsetClient {
     ...[args, options]: WithArgs<Action, ArgsOf<Action>, [options?: QueryOptions]>
   ): Promise<{ value: ResultOf<Action> }> {
     const call = this.#admitRequest(action, args, options?.signal);
-    const [identity, lifetime] = [this.#identity, new AbortController()];
-    const findTarget = () => {
-      this.#checkOpen();
-      if (this.#identity.key === undefined) return undefined;
-      if (!isSameUser(identity, this.#identity)) throw createIdentityChangeError();
-      return this.#connection.actionTarget;
+    const lifetime = new AbortController();
+    const caller = {
+      isUserKnown: () => this.#identity.key !== undefined,
+      findTarget: () => this.#connection.actionTarget,
     };
-    this.#actions.add(lifetime);
+    this.#actions.set(lifetime, this.#identity);
     try {
       const signals = options?.signal ? [options.signal, lifetime.signal] : [lifetime.signal];
-      return (await runAction(call, findTarget, signals)) as { value: ResultOf<Action> };
+      return (await runAction(call, caller, signals)) as { value: ResultOf<Action> };
     } finally {
       this.#actions.delete(lifetime);
     }
@@ -394,11 +402,13 @@ export class ReadsetClient {
     this.#tab.close();
     this.#connection.close();
     this.#updateState({ status: "closed" });
+    this.#registry.handleDisconnect(true);
+    this.#registry.notifyObservers();
     for (const paginator of this.#paginators) paginator.close();
     this.#registry.close();
     const cause = new ReadsetError("closed", "the client is closed");
     this.#queries.rejectAll(cause);
-    for (const lifetime of this.#actions) lifetime.abort(cause);
+    for (const lifetime of this.#actions.keys()) lifetime.abort(cause);
     this.#mutations.close(cause);
   }
 
@@ -432,6 +442,9 @@ export class ReadsetClient {
   #selectRequests(tokenKey?: string): void {
     if (this.#identity.key === undefined || this.#state.status === "closed") return;
     this.#queries.rejectAll(createIdentityChangeError(), this.#identity);
+    for (const [lifetime, identity] of this.#actions) {
+      if (!isSameUser(identity, this.#identity)) lifetime.abort(createIdentityChangeError());
+    }
     this.#mutations.handleIdentity(this.#identity, tokenKey);
   }
 

@@ -106,7 +106,21 @@ export class Connection {
   }
 
   get actionTarget(): ActionTarget | undefined {
-    return this.isConnected ? { url: this.url, token: this.#attempt!.token } : undefined;
+    const timeMs = this.requireServerTimeMs();
+    return timeMs === undefined ? undefined : { url: this.url, token: this.#attempt!.token, timeMs };
+  }
+
+  /**
+   * Returns the time for a new request id, since the device's clock may be wrong. If it returns undefined, a new
+   * connection follows, whose hello has the time.
+   */
+  requireServerTimeMs(): number | undefined {
+    if (!this.isConnected) return undefined;
+    const timeMs = this.#attempt!.dialed!.readServerTimeMs();
+    if (timeMs === undefined) {
+      this.#setTimer("reconnect", 0, () => this.restart(new Error("the device was suspended, or its clock was set")));
+    }
+    return timeMs;
   }
 
   /** The connection is open, but its lease has expired. */

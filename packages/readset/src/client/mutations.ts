@@ -7,8 +7,9 @@ import { isSameUser, type Identity } from "./identity.js";
 import { OutboxEntry, type SaveContext } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
 import { getAbortReason } from "./platform.js";
-import { createDatedRequestId, createRequestId, decodeError, type AddressedLine } from "./protocol.js";
+import { createDatedRequestId, createRequestId, decodeError, type AddressedLine, type ErrorBody } from "./protocol.js";
 import type { MutationRecord } from "./record.js";
+import { mayPageBeEnding } from "./tab.js";
 import type { PendingMutation, Reply } from "./types.js";
 
 /** Bound what is sent ahead of the oldest answer, and so what a lost connection leaves in doubt. */
@@ -21,6 +22,8 @@ const STORAGE_INTERVAL_MS = 8000;
 /** A call waits for this many retries of a storage that blocks the queue, and is then rejected. */
 const MAX_STORAGE_RETRY_COUNT = 5;
 const STORAGE_RETRY_MS = 1000;
+/** Bounds one wait for a rate limit, which a deploy may reset. */
+const MAX_RATE_LIMIT_DELAY_MS = 60_000;
 
 export interface MutationRequest {
   record: MutationRecord;
@@ -28,6 +31,8 @@ export interface MutationRequest {
   signal?: AbortSignal | undefined;
   /** Called, once or more, before this client can receive a result that includes the mutation. */
   onPossibleCommit?(): void;
+  /** Called when no attempt has committed, and the mutation waits for a rate limit. `onPossibleCommit` may follow. */
+  onPostponed?(): void;
   /** Called once. A restored mutation has none. */
   onSettled?: ((outcome: Reply<unknown> | Error) => void) | undefined;
 }
@@ -45,12 +50,16 @@ interface QueuedMutation extends MutationRequest {
   entry?: OutboxEntry | undefined;
   /** What `record` was before this client set `mayBeSent`. */
   unsentRecord?: MutationRecord | undefined;
-  /** This client has sent it. */
+  /** This client has sent it with its current request id. */
   isAttempted: boolean;
   /** An attempt that has no answer may have committed. */
   isInDoubt: boolean;
   /** It has failed, and only waits for the removal of its record. */
   isCancelled: boolean;
+  /** It has waited for a connection, or behind a mutation that has. So the client, and not the app, has set its rate. */
+  isBacklog: boolean;
+  /** Set while it waits for its function's rate limit. */
+  rateLimitTimer?: ReturnType<typeof setTimeout> | undefined;
   storageRetryCount: number;
   readonly handleAbort: () => void;
   /** What `listPending` last returned for it. */
@@ -60,7 +69,8 @@ interface QueuedMutation extends MutationRequest {
 /**
  * Runs mutations once and in order, through refusals, reconnects and restarts.
  *
- * Once: all attempts of a mutation carry one request id, which is stored before the first is sent.
+ * Once: all attempts of a mutation carry one request id, which is stored before the first is sent. It gets another only
+ * after the servers have refused every attempt.
  * In order: the attempts in flight share a sequence number, so the server runs them one by one and stops at an error
  * without a timestamp. A new sequence starts only when none is in flight, and always with the oldest mutation.
  */
@@ -70,6 +80,10 @@ export class MutationQueue {
   #sequence = 0;
   /** Of retryable errors since the last answer. While there are some, only the oldest mutation is sent. */
   #failureCount = 0;
+  /** A rate limit has postponed a mutation since the queue was last empty. Only the oldest mutation is sent. */
+  #isRateLimited = false;
+  /** The page is closing or cached. A write may outlive it, but not the attempt that follows the write. */
+  #isPageEnding = false;
   /** What probes have recently shown. See `SaveContext`. */
   #minAcceptedTimeMs = Infinity;
   #maxExpiredTimeMs = -Infinity;
@@ -93,6 +107,10 @@ export class MutationQueue {
     return this.#mutations.length;
   }
 
+  get #storesMutations(): boolean {
+    return this.#outbox !== undefined && !this.#outbox.storage.unlockedItems;
+  }
+
   hasRequestId(requestId: string): boolean {
     return this.#mutations.some(({ record }) => record.requestId === requestId);
   }
@@ -106,8 +124,8 @@ export class MutationQueue {
     this.#mutations.push(mutation);
     this.listener.handleChange();
     mutation.signal?.addEventListener("abort", mutation.handleAbort);
-    // If it can be sent now, one write stores both the mutation and its request id.
-    this.#sendWindow();
+    // If it can be sent now, one write stores both the mutation and its request id. A page that ends would leave that unsent.
+    if (!this.#storesMutations || !mayPageBeEnding()) this.#sendWindow();
     if (!mutation.entry) this.#save(mutation);
   }
 
@@ -135,17 +153,21 @@ export class MutationQueue {
 
   /** A page that returns from the back/forward cache is its tab's next page, so it restores even while offline. */
   handlePageShow(): void {
+    this.#isPageEnding = false;
     this.#restore();
+  }
+
+  handlePageHide(): void {
+    this.#isPageEnding = true;
+    if (this.#storesMutations) this.#withdrawUnusedRequestIds();
   }
 
   handleDisconnect(): void {
     for (const mutation of this.#inFlight.values()) mutation.isInDoubt = true;
     this.#inFlight.clear();
     this.#probe = undefined;
-    // The request id of a mutation that was not sent after all would expire while the client is offline.
-    for (const mutation of this.#mutations) {
-      if (!mutation.isAttempted) this.#withdrawRequestId(mutation);
-    }
+    for (const mutation of this.#mutations) mutation.isBacklog = true;
+    this.#withdrawUnusedRequestIds();
   }
 
   handleLine(line: AddressedLine): void {
@@ -160,7 +182,12 @@ export class MutationQueue {
       this.#failureCount = 0;
       if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
       else if (line.timestamp !== undefined) this.#finish(mutation, decodeError(line.error));
+      else if (outlastsRefusal(mutation, line.error)) this.#waitForRateLimit(mutation, line.error.retryAfterMs);
       else this.#cancel(mutation, decodeError(line.error));
+    }
+    // A rate limit may last longer than a request id.
+    if (this.#isRateLimited && line.type === "error") {
+      for (const postponed of this.#withdrawUnusedRequestIds()) postponed.onPostponed?.();
     }
     this.#sendWindow();
   }
@@ -184,6 +211,7 @@ export class MutationQueue {
       isAttempted: false,
       isInDoubt: request.record.mayBeSent,
       isCancelled: false,
+      isBacklog: !this.connection.isConnected || !request.onSettled || this.#mutations.at(-1)?.isBacklog === true,
       storageRetryCount: 0,
       handleAbort: () => {
         this.#abort(mutation, toError(getAbortReason(request.signal!)));
@@ -193,9 +221,33 @@ export class MutationQueue {
     return mutation;
   }
 
+  /** Makes the mutations that have certainly not run unsent again, so that no id expires while they wait, and returns them. */
+  #withdrawUnusedRequestIds(): QueuedMutation[] {
+    const unused = this.#mutations.filter(
+      ({ id, unsentRecord, isInDoubt }) => unsentRecord && !isInDoubt && !this.#inFlight.has(id),
+    );
+    for (const mutation of unused) this.#withdrawRequestId(mutation);
+    return unused;
+  }
+
+  /** The record of the refusal excludes every attempt with the same id, also one that had no answer. */
+  #waitForRateLimit(mutation: QueuedMutation, retryAfterMs = 0): void {
+    this.#isRateLimited = true;
+    mutation.isInDoubt = false;
+    mutation.entry!.refusedId = mutation.record.requestId;
+    mutation.unsentRecord = { ...mutation.record, requestId: createRequestId(), mayBeSent: false };
+    mutation.rateLimitTimer = setTimeout(
+      () => {
+        mutation.rateLimitTimer = undefined;
+        this.#sendWindow();
+      },
+      getBackoffMs(0, Math.min(retryAfterMs, MAX_RATE_LIMIT_DELAY_MS)),
+    );
+  }
+
   #withdrawRequestId(mutation: QueuedMutation): void {
-    if (!mutation.unsentRecord) return;
-    mutation.record = mutation.unsentRecord;
+    mutation.isAttempted = false;
+    mutation.record = mutation.unsentRecord!;
     mutation.unsentRecord = undefined;
     this.#save(mutation);
     this.listener.handleChange();
@@ -205,9 +257,14 @@ export class MutationQueue {
     if (!this.connection.isConnected || this.#restoreCount > 0 || this.#retryTimer) return;
     if (this.#failureCount > 0 && this.#inFlight.size > 0) return;
     if (this.#outbox?.hasRestored === false) return this.#scheduleStorageRetry();
+    if (this.#mutations.length === 0 || (this.#isPageEnding && this.#storesMutations)) return;
+    const nowMs = this.connection.requireServerTimeMs();
+    if (nowMs === undefined) return;
+    const windowCount = this.#failureCount > 0 || this.#isRateLimited ? 1 : MAX_WINDOW_COUNT;
     let windowLength = 0;
     let isBlocked = false;
-    for (const mutation of this.#mutations.slice(0, this.#failureCount > 0 ? 1 : MAX_WINDOW_COUNT)) {
+    for (const mutation of this.#mutations.slice(0, windowCount)) {
+      if (mutation.rateLimitTimer) return;
       // Mutations that share a signal are aborted one by one, and the later ones must not be sent in between.
       if (windowLength > MAX_WINDOW_LENGTH || mutation.isCancelled || mutation.signal?.aborted) return;
       windowLength += mutation.length;
@@ -215,7 +272,8 @@ export class MutationQueue {
       if (!mutation.record.mayBeSent) {
         // An id expires by its own age, so the first attempt gets a new one.
         const callerId = getCallerId(mutation.record);
-        const requestId = callerId ?? addHome(createRequestId(), mutation.record.call, this.connection.homeRules);
+        const requestId =
+          callerId ?? addHome(createDatedRequestId(nowMs), mutation.record.call, this.connection.homeRules);
         mutation.unsentRecord = mutation.record;
         mutation.record = { ...mutation.record, requestId, isRequestIdGenerated: !callerId, mayBeSent: true };
         this.#save(mutation);
@@ -239,7 +297,8 @@ export class MutationQueue {
 
   #getSaveContext(mutation: QueuedMutation): SaveContext {
     const isOldest = mutation === this.#mutations[0];
-    return { isOldest, minAcceptedTimeMs: this.#minAcceptedTimeMs, maxExpiredTimeMs: this.#maxExpiredTimeMs };
+    const nowMs = this.connection.requireServerTimeMs() ?? Date.now();
+    return { nowMs, isOldest, minAcceptedTimeMs: this.#minAcceptedTimeMs, maxExpiredTimeMs: this.#maxExpiredTimeMs };
   }
 
   /** Asks whether ids of `timeMs` have expired. The mutation itself cannot ask: a lost refusal would leave it in doubt. */
@@ -284,6 +343,7 @@ export class MutationQueue {
     Object.assign(mutation, {
       onSettled: undefined,
       onPossibleCommit: undefined,
+      onPostponed: undefined,
       signal: undefined,
       description: undefined,
     });
@@ -379,6 +439,8 @@ export class MutationQueue {
     if (index < 0) return false;
     this.#mutations.splice(index, 1);
     this.#inFlight.delete(mutation.id);
+    this.#isRateLimited &&= this.#mutations.length > 0;
+    clearTimeout(mutation.rateLimitTimer);
     mutation.signal?.removeEventListener("abort", mutation.handleAbort);
     this.listener.handleChange();
     return true;
@@ -400,6 +462,7 @@ export class MutationQueue {
   }
 
   #synchronizeStorage(): void {
+    this.#isPageEnding = false; // the page still runs, even if no `pageshow` event has said so
     this.#minAcceptedTimeMs = Infinity;
     this.#maxExpiredTimeMs = -Infinity;
     for (const mutation of this.#mutations.filter(({ entry }) => entry?.hasSaveFailed)) {
@@ -430,13 +493,13 @@ export class MutationQueue {
     });
   }
 
-  /** Merges `entries` by position with the mutations that this client has not attempted. */
+  /** Merges `entries` by position with the mutations that follow this client's last attempt. */
   #insertRestored(entries: OutboxEntry[], key: string): void {
     const identity = { key, isNamed: true, getToken: undefined };
     const restored = entries.map((entry) => this.#createMutation({ record: entry.record!, identity }, entry));
-    const getRank = ({ isAttempted, entry }: QueuedMutation) =>
-      isAttempted ? 0 : (entry?.position ?? Number.MAX_SAFE_INTEGER);
-    this.#mutations = [...this.#mutations, ...restored].sort((a, b) => getRank(a) - getRank(b));
+    const getRank = ({ entry }: QueuedMutation) => entry?.position ?? Number.MAX_SAFE_INTEGER;
+    const waiting = this.#mutations.splice(this.#mutations.map(({ isAttempted }) => isAttempted).lastIndexOf(true) + 1);
+    this.#mutations.push(...[...waiting, ...restored].sort((a, b) => getRank(a) - getRank(b)));
     this.listener.handleChange();
     for (const mutation of restored) this.#discardIfDefective(mutation);
   }
@@ -458,6 +521,11 @@ export class MutationQueue {
 
 function getCallerId({ requestId, isRequestIdGenerated }: MutationRecord): string | undefined {
   return isRequestIdGenerated ? undefined : requestId;
+}
+
+/** A rate limit ends a call that the app has just made, or whose request id the app has chosen, but no stored backlog. */
+function outlastsRefusal({ entry, record, isBacklog }: QueuedMutation, { code }: ErrorBody): boolean {
+  return code === "rate_limited" && isBacklog && entry?.record !== undefined && getCallerId(record) === undefined;
 }
 
 function createUnknownOutcome({ record }: QueuedMutation, state: string, cause: Error): ReadsetError {

@@ -15,8 +15,12 @@ import { StorageTimeoutError } from "./timed-storage.js";
 const MAX_NEW_ID_AGE_MS = 5000;
 /** An older initial id is sent only if the servers accept ids that are this much older, which leaves time for retries. */
 const MIN_RETRY_PERIOD_MS = 3600_000;
+/** Half of the time by which a request id may be ahead of a server's clock. */
+const MAX_ID_LEAD_MS = 12 * 3600_000;
 
 export interface SaveContext {
+  /** The server's time of day, or without a connection the device's. */
+  readonly nowMs: number;
   /** No mutation precedes this one in the queue. */
   readonly isOldest: boolean;
   /** The servers accept request ids from this time on. */
@@ -45,6 +49,8 @@ export class OutboxEntry {
   sendableId: string | undefined;
   /** Another tab has ended the mutation. Only a storage with `unlockedItems` allows that. */
   isFinishedElsewhere = false;
+  /** The server has stored a refusal for this id, so the mutation can run only with another. */
+  refusedId: string | undefined;
 
   /** It is kept if the first write fails, so that a later mutation is not stored before this one. */
   #position: number | undefined;
@@ -155,7 +161,8 @@ export class OutboxEntry {
     const [storedRecord = record] = this.#possibleRecords;
     const { requestId } = storedRecord;
     const isSingleId = this.#possibleRecords.every((each) => each.requestId === requestId);
-    if (isSingleId && (requestId === record.requestId || canUseStoredId(storedRecord, context))) {
+    const isRefused = requestId !== undefined && requestId === this.refusedId;
+    if (isSingleId && !isRefused && (requestId === record.requestId || canUseStoredId(storedRecord, context))) {
       if (this.#possibleRecords.every(({ mayBeSent }) => mayBeSent)) return requestId;
       await this.outbox.storage.items.removeItem(getUnusedMarkerKey(this.#key!, requestId!));
       return requestId;
@@ -176,11 +183,10 @@ export class OutboxEntry {
         const stored = text === undefined ? undefined : new KeyListing(markerKeys).decodeRecord(key, text);
         if (!stored || stored.defect === "cancelled") return {};
         if (stored.defect === "unknownRequestId") throw new Error("other tabs have not agreed on its request id");
-        requestId = (stored.record.mayBeSent ? stored.record : record).requestId;
+        const keepsStoredId = stored.record.mayBeSent && stored.record.requestId !== this.refusedId;
+        requestId = (keepsStoredId ? stored.record : record).requestId;
         // If a tab of that release made the mutation and is still open, it finds the id in the marker.
-        return stored.record.mayBeSent
-          ? {}
-          : { [key]: JSON.stringify(record), [`${markerPrefix}sent/${requestId}`]: "{}" };
+        return keepsStoredId ? {} : { [key]: JSON.stringify(record), [`${markerPrefix}sent/${requestId}`]: "{}" };
       });
     try {
       await this.outbox.storage.items.runOperation(publish);
@@ -227,9 +233,9 @@ export class OutboxEntry {
 function canUseStoredId(record: MutationRecord, context: SaveContext): boolean {
   if (record.requestId === undefined || !record.isRequestIdGenerated) return record.requestId !== undefined;
   const timeMs = getRequestTimeMs(record.requestId);
-  const ageMs = Date.now() - timeMs;
+  const ageMs = context.nowMs - timeMs;
   if (Math.abs(ageMs) <= MAX_NEW_ID_AGE_MS) return true;
-  if (ageMs < 0) return false;
+  if (ageMs < -MAX_ID_LEAD_MS) return false;
   const isAccepted = isTimeAccepted(timeMs - MIN_RETRY_PERIOD_MS, context);
   if (isAccepted === undefined) throw new UnknownExpiryError(timeMs - MIN_RETRY_PERIOD_MS);
   return isAccepted;

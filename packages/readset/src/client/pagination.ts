@@ -2,6 +2,7 @@ import type { PaginationOptions, PaginationResult } from "../server/pagination.j
 import type { FunctionReference } from "../server/reference.js";
 import type { ReadsetError } from "./errors.js";
 import { MAX_GROUP_SIZE } from "./protocol.js";
+import { RESTORED_GENERATION } from "./stream.js";
 import type { ArgsOf, QueryState, ResultOf, Subscription } from "./types.js";
 import { isShallowEqual, LOADING_STATE, Observer, type ViewObserver } from "./view.js";
 
@@ -54,6 +55,8 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   #state: PaginatedState<Item> = FIRST_PAGE_STATE;
   /** The highest timestamp that a caller has waited for. */
   #requestedTimestamp = 0;
+  /** The label of `#state` is that of a stored result, which may be from a cluster that has since been replaced. */
+  #isTimestampRestored = false;
 
   constructor(
     private readonly source: PageSource<Item>,
@@ -71,12 +74,19 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   }
 
   protected getOwnState(): PaginatedState<Item> {
+    if (this.#isTimestampRestored && this.#group.hasFreshSnapshot()) {
+      this.#isTimestampRestored = false;
+      this.#state = { ...this.#state, timestamp: 0 };
+    }
     const current = this.#group.getState();
     // A group that another paginator opened earlier may be at an older label than this one has shown.
     const isLoading = !this.#isGroupReady();
     const shown = isLoading ? this.#getPreviousState() : current;
     const { value: pages, error, timestamp: label, isOptimistic } = shown;
     const timestamp = Math.max(label, this.#state.timestamp);
+    if (label > this.#state.timestamp) {
+      this.#isTimestampRestored = this.#group.view.snapshot?.generation === RESTORED_GENERATION;
+    }
     let status: PaginatedState<Item>["status"] = pages?.at(-1)?.isDone ? "Exhausted" : "CanLoadMore";
     if (isLoading) status = pages ? "LoadingMore" : "LoadingFirstPage";
     if (error) status = "Failed";
@@ -134,6 +144,10 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     return previous && previous.timestamp >= this.#state.timestamp ? previous : LOADING_STATE;
   }
 
+  #getResumeTimestamp(): number {
+    return this.#isTimestampRestored ? 0 : this.#state.timestamp;
+  }
+
   #setPrevious(previous: PageGroup<Item> | undefined): void {
     this.#previous?.close();
     this.#previous = previous;
@@ -152,7 +166,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
       throw new RangeError(`numItems must be a positive integer, got ${numItems}`);
     }
     // The server keeps a resumed subscription open while a deploy has removed or changed its function.
-    const group = this.source.subscribePages(pages, () => this.#handleChange(), this.#state.timestamp);
+    const group = this.source.subscribePages(pages, () => this.#handleChange(), this.#getResumeTimestamp());
     this.#pages = pages;
     return group;
   }
@@ -161,7 +175,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   #replaceGroup(pages: PaginationOptions[], keepsResults: boolean): void {
     const oldGroup = this.#group;
     this.#group = this.#subscribe(pages);
-    this.#group.requestTimestamp(Math.max(this.#state.timestamp, this.#requestedTimestamp));
+    this.#group.requestTimestamp(Math.max(this.#getResumeTimestamp(), this.#requestedTimestamp));
     this.#setPrevious(keepsResults ? this.source.freezePages(oldGroup, () => this.#handleChange()) : undefined);
     oldGroup.close();
     this.deliverState(FIRST_PAGE_STATE);

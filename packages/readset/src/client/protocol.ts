@@ -70,6 +70,8 @@ export interface HelloLine {
   homes?: HomeRules;
   version: number;
   heartbeatIntervalMs: number;
+  /** Servers up to release 7038974d omit it. */
+  wallClockMs?: number;
   delayMs?: number;
   avoid?: boolean;
   servers?: string[];

@@ -17,6 +17,14 @@ const MAX_SUPERSEDED_MS = 400;
  */
 const LAPSE_NOTIFICATION_DELAY_MS = 20;
 
+/** What a paginated list knows of the subscription that replaces its last. */
+export interface ListPosition {
+  /** The last label of the replaced subscription. */
+  resumeTimestamp?: number;
+  /** Set if the list has more than its first page. It is the call with which the list starts. */
+  firstPageCall?: Call | undefined;
+}
+
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
   readonly #viewsByKey = new Map<string, View>();
@@ -34,13 +42,12 @@ export class SubscriptionRegistry {
     private readonly results: ResultStore | undefined,
   ) {}
 
-  /** `resumeTimestamp` is the last label of a subscription that this one replaces. */
   subscribe<Value>(
     requestedCalls: Call[],
     select: (values: readonly unknown[]) => Value,
     listener: (state: QueryState<Value>) => void,
     { minIntervalMs = 0 }: SubscribeOptions,
-    resumeTimestamp = 0,
+    { resumeTimestamp = 0, firstPageCall }: ListPosition = {},
   ): ViewObserver<Value> {
     if (requestedCalls.length < 1 || requestedCalls.length > MAX_GROUP_SIZE) {
       const message = `a group has ${requestedCalls.length} queries; expected 1 to ${MAX_GROUP_SIZE}`;
@@ -50,10 +57,10 @@ export class SubscriptionRegistry {
       throw new RangeError(`minIntervalMs must be an integer from 0 to ${MAX_MIN_INTERVAL_MS}, got ${minIntervalMs}`);
     }
     const calls = copyCalls(requestedCalls);
-    const key = JSON.stringify([calls, minIntervalMs]);
+    const key = JSON.stringify([calls, minIntervalMs, firstPageCall]);
     const view =
       this.#viewsByKey.get(key) ??
-      new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById, minIntervalMs));
+      new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById, minIntervalMs, firstPageCall));
     if (!this.#viewsByKey.has(key)) this.#restoreResult(view);
     this.#viewsByKey.set(key, view);
     this.#addView(view, this.#isOffline);
@@ -75,6 +82,8 @@ export class SubscriptionRegistry {
       if (pinnedSnapshots?.get(stream)) pinnedSnapshots.set(view.stream, snapshot);
     }
     this.#addView(view, source.getState().isStale);
+    source.view.frozenViews.add(view);
+    this.#scheduleExpiry(view);
     const staleDelayMs = Math.max(0, heldBackSince + MAX_PINNED_MS - performance.now());
     const markStale = () => {
       view.stream.markStale();
@@ -90,6 +99,7 @@ export class SubscriptionRegistry {
     return new ViewObserver(view, 0, source.select, listener, () => {
       clearTimeout(staleTimer);
       clearTimeout(supersededTimer);
+      source.view.frozenViews.delete(view);
       sourceObserver.close();
       this.#removeView(view);
     });
@@ -101,7 +111,7 @@ export class SubscriptionRegistry {
     stream.handleLine(line, text);
     if (line.timestamp !== undefined || stream.failure) this.results?.recordChange(stream);
     const view = this.#viewsByStream.get(stream)!;
-    if (!this.connection.isLapsed) return this.#refreshViews([view]);
+    if (!this.connection.isLapsed) return this.#refreshViews([view, ...view.frozenViews]);
     view.updateState(this.#layers);
     this.#scheduleNotification();
   }
@@ -143,9 +153,9 @@ export class SubscriptionRegistry {
     for (const observer of views.flatMap((view) => [...view.observers])) observer.refresh();
   }
 
+  /** It must follow `handleDisconnect`. */
   close(): void {
     clearTimeout(this.#notificationTimer);
-    this.results?.flush();
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
@@ -165,6 +175,14 @@ export class SubscriptionRegistry {
     }, MAX_PINNED_MS);
   }
 
+  /** Called when no attempt of the layer's mutation has committed, and the next must wait. */
+  unpinLayer(layer: OptimisticLayer): void {
+    clearTimeout(layer.overdueTimer);
+    layer.pinnedSnapshots = undefined;
+    layer.isOverdue = false;
+    this.#refreshViews(this.#listViews(layer));
+  }
+
   /** Keeps the layer until each affected view reaches `commitTimestamp`, which is 0 for a failed mutation. */
   settleLayer(layer: OptimisticLayer, commitTimestamp: number): void {
     clearTimeout(layer.overdueTimer);
@@ -176,7 +194,7 @@ export class SubscriptionRegistry {
   }
 
   #restoreResult(view: View): void {
-    if (!this.results) return;
+    if (!this.results || view.stream.firstPageCall) return;
     void view.stream.restoreResult(this.results.readResult(view.stream)).then((isRestored) => {
       if (isRestored) this.#refreshViews([view]);
     });
@@ -188,9 +206,13 @@ export class SubscriptionRegistry {
     view.updateState(this.#layers);
   }
 
-  #removeView({ stream }: View): void {
-    this.#viewsByStream.delete(stream);
-    stream.close();
+  /** A closed subscription still returns its last state, which must not count as current. */
+  #removeView(view: View): void {
+    this.#viewsByStream.delete(view.stream);
+    clearTimeout(view.expiryTimer);
+    view.stream.close();
+    view.stream.markStale();
+    view.updateState(this.#layers);
     this.#pruneLayers();
   }
 
@@ -199,9 +221,21 @@ export class SubscriptionRegistry {
   }
 
   #refreshViews(views: View[]): void {
-    for (const view of views) view.updateState(this.#layers);
+    for (const view of views) {
+      view.updateState(this.#layers);
+      this.#scheduleExpiry(view);
+    }
     this.notifyObservers(views);
     this.#pruneLayers();
+  }
+
+  /** A view that holds back a newer value becomes stale by itself, while the connection's lease goes on. */
+  #scheduleExpiry(view: View): void {
+    clearTimeout(view.expiryTimer);
+    const expiryMs = view.snapshot?.expiry.timeMs ?? Infinity;
+    if (expiryMs === Infinity || view.state.isStale) return;
+    const remainingMs = expiryMs - this.connection.clock.readMs();
+    if (remainingMs > 0) view.expiryTimer = setTimeout(() => this.#refreshViews([view]), remainingMs);
   }
 
   #scheduleNotification(): void {

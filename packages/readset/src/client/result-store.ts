@@ -2,6 +2,8 @@
 // The key says all that eviction needs, so the clients that share a storage keep no index.
 //
 //   readset/results/USER/SERVERS/CALLS/LABEL/STORED_AT/BYTES    the exact text of the value
+//
+// A paginated list stores only its first page, under the call with which it starts, however many pages it has loaded.
 
 import { decodeUtf8 } from "./platform.js";
 import { hashText } from "./protocol.js";
@@ -30,6 +32,7 @@ export interface StoredResult {
 interface Entry {
   readonly key: string;
   readonly userKey: string;
+  readonly servers: string;
   readonly callsHash: string;
   readonly timestamp: number;
   readonly storedAt: number;
@@ -45,7 +48,10 @@ export class ResultStore {
   #userKey: string | undefined;
   /** Those of this cluster, as last listed and since written. */
   #entries: Entry[] = [];
-  readonly #changedStreams = new Set<Stream>();
+  /** Of the entries that a subscription found at its start. Its own result is newer, even if a new cluster labels it lower. */
+  #outdatedKeys = new Set<string>();
+  /** The stream that changed last, by the hash of the calls. */
+  readonly #changedStreams = new Map<string, Stream>();
   /** The streams whose next result waits for `#writeTimer`. */
   #writtenStreams = new WeakSet<Stream>();
   #writeTimer: ReturnType<typeof setTimeout> | undefined;
@@ -70,19 +76,23 @@ export class ResultStore {
   }
 
   /**
-   * Removes the results of the user who leaves, and of all others once a user has signed in. An anonymous start removes
-   * none, since an app may name its user only later.
+   * Removes the results of all other users, or with an unknown `userKey` those of the previous user. An anonymous start
+   * removes none, since an app may name its user only later.
    */
-  setUser(userKey: string | undefined): void {
+  setUser(userKey: string | undefined, { isStart = false } = {}): void {
     const previousKey = this.#userKey;
-    if (previousKey === userKey) return this.flush();
+    const removesOthers = userKey !== undefined && !(isStart && userKey === "");
     this.#userKey = userKey;
-    this.#changedStreams.clear();
-    this.#unwrittenResults.clear();
-    this.#writtenStreams = new WeakSet();
+    if (previousKey === userKey) {
+      this.flush();
+    } else {
+      this.#changedStreams.clear();
+      this.#unwrittenResults.clear();
+      this.#writtenStreams = new WeakSet();
+    }
     void this.#runInOrder("remove stored results", async () => {
       await this.#listEntries();
-      await this.#removeEntries((entry) => (userKey ? entry.userKey !== userKey : entry.userKey === previousKey));
+      await this.#removeEntries((entry) => (removesOthers ? entry.userKey !== userKey : entry.userKey === previousKey));
       await this.#makeRoom(0);
     });
   }
@@ -90,12 +100,16 @@ export class ResultStore {
   /** Resolves to undefined if there is no result, or if the user has changed meanwhile. */
   async readResult(stream: Stream): Promise<StoredResult | undefined> {
     const [userKey, callsHash] = [this.#userKey, hashCalls(stream)];
-    const entry = await this.#runInOrder("list stored results", () =>
-      this.#entries
-        .filter((entry) => entry.userKey === userKey && entry.callsHash === callsHash && !this.#isExpired(entry))
-        .sort((a, b) => b.timestamp - a.timestamp)
-        .shift(),
-    );
+    // The storage must not return a result that this client has already replaced.
+    if (this.#changedStreams.has(callsHash)) this.#queueWrite(callsHash);
+    const entry = await this.#runInOrder("list stored results", () => {
+      const entries = this.#entries.filter((entry) => entry.userKey === userKey && entry.callsHash === callsHash);
+      for (const { key } of entries) this.#outdatedKeys.add(key);
+      return entries
+        .filter((entry) => !this.#isExpired(entry))
+        .sort(compareEntries)
+        .pop();
+    });
     try {
       const text = entry && (await this.items.getItem(entry.key));
       if (!entry || typeof text !== "string" || userKey !== this.#userKey) return undefined;
@@ -110,8 +124,9 @@ export class ResultStore {
   /** Follows each label and each error of `stream`. */
   recordChange(stream: Stream): void {
     if (this.#userKey === undefined) return;
-    this.#changedStreams.add(stream);
-    if (!this.#writtenStreams.has(stream)) this.#queueWrite(stream);
+    const callsHash = hashCalls(stream);
+    this.#changedStreams.set(callsHash, stream);
+    if (!this.#writtenStreams.has(stream)) this.#queueWrite(callsHash);
     else this.#writeTimer ??= setTimeout(() => this.flush(), WRITE_INTERVAL_MS);
   }
 
@@ -119,13 +134,14 @@ export class ResultStore {
   readonly flush = (): void => {
     clearTimeout(this.#writeTimer);
     this.#writeTimer = undefined;
-    for (const stream of this.#changedStreams) this.#queueWrite(stream);
+    for (const callsHash of this.#changedStreams.keys()) this.#queueWrite(callsHash);
   };
 
-  #queueWrite(stream: Stream): void {
-    this.#changedStreams.delete(stream);
+  #queueWrite(callsHash: string): void {
+    const stream = this.#changedStreams.get(callsHash)!;
+    this.#changedStreams.delete(callsHash);
     this.#writtenStreams.add(stream);
-    this.#unwrittenResults.set(hashCalls(stream), stream.getResultToStore());
+    this.#unwrittenResults.set(callsHash, stream.getResultToStore());
     if (this.#isWriteQueued) return;
     this.#isWriteQueued = true;
     void this.#runInOrder("store results", () => this.#writeResults());
@@ -136,6 +152,7 @@ export class ResultStore {
     this.#isWriteQueued = false;
     this.#unwrittenResults.clear();
     const values = new Map<string, Uint8Array>();
+    const newEntries = new Map<string, Entry>();
     let byteCount = 0;
     for (const [callsHash, { timestamp, valueBytes }] of [...results].filter(hasResult).reverse()) {
       const segments = [userKey, this.serverHashes.join(), callsHash, timestamp, Date.now(), valueBytes.length];
@@ -143,9 +160,14 @@ export class ResultStore {
       if (byteCount + key.length + valueBytes.length > this.#maxBytes) continue;
       byteCount += key.length + valueBytes.length;
       values.set(key, valueBytes);
+      newEntries.set(callsHash, parseKey(key));
     }
-    const isReplaced = (entry: Entry) =>
-      entry.userKey === userKey && results.has(entry.callsHash) && !values.has(entry.key);
+    // Tabs that write at the same time agree on one order, so the highest entry stays.
+    const isReplaced = (entry: Entry) => {
+      if (entry.userKey !== userKey || !results.has(entry.callsHash) || values.has(entry.key)) return false;
+      const newEntry = newEntries.get(entry.callsHash);
+      return !newEntry || this.#outdatedKeys.has(entry.key) || compareEntries(entry, newEntry) < 0;
+    };
     // With enough room, the writes start in this task, which a page that is closing still runs.
     if (this.#countBytes() + byteCount > this.#maxBytes) {
       await this.#removeEntries(isReplaced);
@@ -162,12 +184,11 @@ export class ResultStore {
   }
 
   async #listEntries(): Promise<void> {
-    this.#entries = (await this.items.getAllKeys()).flatMap((key) => {
-      const [userKey = "", servers, callsHash = "", ...numbers] = key.slice(KEY_PREFIX.length).split("/");
-      if (!key.startsWith(KEY_PREFIX) || !this.serverHashes.some((hash) => servers?.includes(hash))) return [];
-      const [timestamp = 0, storedAt = 0, valueByteCount = 0] = numbers.map((text) => Number(text) || 0);
-      return { key, userKey, callsHash, timestamp, storedAt, byteCount: key.length + valueByteCount };
-    });
+    const keys = (await this.items.getAllKeys()).filter((key) => key.startsWith(KEY_PREFIX));
+    this.#entries = keys
+      .map(parseKey)
+      .filter(({ servers }) => this.serverHashes.some((hash) => servers.includes(hash)));
+    this.#outdatedKeys = new Set(keys.filter((key) => this.#outdatedKeys.has(key)));
   }
 
   #countBytes(): number {
@@ -202,8 +223,23 @@ export class ResultStore {
   }
 }
 
-function hashCalls({ calls }: Stream): string {
-  return hashText(JSON.stringify(calls));
+function parseKey(key: string): Entry {
+  const [userKey = "", servers = "", callsHash = "", ...numbers] = key.slice(KEY_PREFIX.length).split("/");
+  const [timestamp = 0, storedAt = 0, valueByteCount = 0] = numbers.map((text) => Number(text) || 0);
+  return { key, userKey, servers, callsHash, timestamp, storedAt, byteCount: key.length + valueByteCount };
+}
+
+function compareEntries(a: Entry, b: Entry): number {
+  return a.timestamp - b.timestamp || Number(a.key > b.key) - Number(a.key < b.key);
+}
+
+const callsHashes = new WeakMap<Stream, string>();
+
+function hashCalls(stream: Stream): string {
+  const { calls, firstPageCall } = stream;
+  const hash = callsHashes.get(stream) ?? hashText(JSON.stringify(firstPageCall ? [firstPageCall] : calls));
+  callsHashes.set(stream, hash);
+  return hash;
 }
 
 function hasResult(pair: [string, StoredResult | undefined]): pair is [string, StoredResult] {

@@ -7,6 +7,8 @@ import type { Server } from "./servers.js";
 
 const NORMAL_CLOSURE = 1000;
 const CLOSE_TIMEOUT_MS = 1000;
+/** A forward step of the device's clock counts as a suspension up to this size. The servers accept ids that far ahead. */
+const MAX_CLOCK_STEP_MS = 3600_000;
 /** See "Large messages" in docs/protocol.md. */
 const DEFLATE_MARKER = 0x01;
 const OVERTAKING_MARKER = "\x1e";
@@ -16,6 +18,7 @@ export class DialedSocket {
   hello!: HelloLine;
 
   readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
+  readonly #dialTime = { wallClockMs: Date.now(), monotonicMs: performance.now() };
   readonly #messages: string[] = [];
   /** The parts of an incomplete message. A damaged part makes that message a protocol violation. */
   readonly #parts: (string | undefined)[] = [];
@@ -51,6 +54,18 @@ export class DialedSocket {
 
   get isOpen(): boolean {
     return this.#socket.readyState === WebSocket.OPEN;
+  }
+
+  /**
+   * Returns the server's time of day. It is undefined after the device's clock has stepped forward by over
+   * `MAX_CLOCK_STEP_MS`, which is either a suspension or the correction of that clock.
+   */
+  readServerTimeMs(): number | undefined {
+    const { wallClockMs } = this.hello;
+    if (wallClockMs === undefined) return Date.now();
+    const elapsedMs = Math.floor(performance.now() - this.#dialTime.monotonicMs);
+    const stepMs = Math.max(0, Date.now() - this.#dialTime.wallClockMs - elapsedMs);
+    return stepMs > MAX_CLOCK_STEP_MS ? undefined : wallClockMs + elapsedMs + stepMs;
   }
 
   send(text: string): void {

@@ -16,7 +16,7 @@ import type { StoredResult } from "./result-store.js";
 /** How long a `subscribe` line waits for a stored result, with whose hash it can resume. */
 const RESTORE_TIMEOUT_MS = 200;
 /** Of a restored snapshot, which no `subscribe` line has produced. */
-const RESTORED_GENERATION = -1;
+export const RESTORED_GENERATION = -1;
 
 /** The exact answer of each of a stream's calls at one label, or the first error that one threw. */
 export type Snapshot = {
@@ -49,6 +49,8 @@ export class Stream {
   #id: number;
   /** The newest label, which outlives `snapshot` when the identity changes. */
   #timestamp = 0;
+  /** `#timestamp` is that of a stored result, which may be from a cluster that has since been replaced. */
+  #isTimestampRestored = false;
   /** The newest label of the subscriptions that this one replaces. */
   #resumeTimestamp = 0;
   /** The newest label at which the stream was stale. */
@@ -71,13 +73,14 @@ export class Stream {
   /** Of the stored result of the current identity. */
   #reading: Promise<StoredResult | undefined> | undefined;
 
-  /** The stream keeps its ids in `streamsById`. */
+  /** The stream keeps its ids in `streamsById`. With `firstPageCall`, its calls are the pages of the list that starts so. */
   constructor(
     readonly calls: readonly Call[],
     private readonly connection: Connection,
     private readonly allocateId: () => number,
     private readonly streamsById: Map<number, Stream>,
     private readonly minIntervalMs = 0,
+    readonly firstPageCall?: Call,
   ) {
     this.#id = this.#registerId();
   }
@@ -132,6 +135,7 @@ export class Stream {
       if (!stored || stored.timestamp < minTimestamp || this.snapshot || this.failure || this.#isClosed) return false;
       this.#setValue(stored.timestamp, parseValue(stored.valueBytes), stored.valueBytes);
       this.snapshot = { ...this.snapshot!, generation: RESTORED_GENERATION };
+      this.#isTimestampRestored = true;
       this.markStale();
       return true;
     } catch {
@@ -143,10 +147,10 @@ export class Stream {
 
   /** Returns undefined after an error, which may mean that the user is no longer allowed to see the value. */
   getResultToStore(): StoredResult | undefined {
-    const valueBytes = this.#valueBytes;
-    return valueBytes && this.snapshot?.values && !this.failure
-      ? { timestamp: this.#timestamp, valueBytes }
-      : undefined;
+    const values = this.snapshot?.values;
+    if (!this.#valueBytes || !values || this.failure) return undefined;
+    const valueBytes = this.firstPageCall ? new TextEncoder().encode(JSON.stringify(values[0])) : this.#valueBytes;
+    return { timestamp: this.#timestamp, valueBytes };
   }
 
   /** A stream that is not yet subscribed needs no request: its first label will be a fresh timestamp. */
@@ -309,6 +313,7 @@ export class Stream {
     };
     this.failure = undefined;
     this.#timestamp = timestamp;
+    this.#isTimestampRestored = false;
     if (!this.#renewal) this.#failureCount = 0;
   }
 
@@ -318,10 +323,11 @@ export class Stream {
       this.#cancelRenewal();
       this.#isSent = false;
     }
-    if (isEnded && error.code === "invalid_request" && this.snapshot?.generation === RESTORED_GENERATION) {
+    if (isEnded && error.code === "invalid_request" && this.#isTimestampRestored) {
       // The cluster has not reached the stored label, so another has replaced the one that sent it.
       this.clearResult();
       this.#timestamp = this.#staleTimestamp = 0;
+      this.#isTimestampRestored = false;
       this.sendSubscribe();
     } else if (!error.retryable) {
       this.failure = decodeError(error);

@@ -69,6 +69,12 @@ export class Tab {
   };
 }
 
+/** Before `handlePageHide`, some browsers hide a closing page, and older `pagehide` listeners of the app run. */
+export function mayPageBeEnding(): boolean {
+  const { document, event } = globalThis as { document?: Document; event?: Event };
+  return document?.visibilityState === "hidden" || event?.type === "pagehide";
+}
+
 /** Returns undefined if the runtime has no `sessionStorage`, denies access to it, or fails `operation`. */
 export function accessTabStorage<T>(operation: (items: Storage) => T): T | undefined {
   try {

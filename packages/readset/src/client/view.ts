@@ -26,6 +26,10 @@ export class View {
   isMissingUpdate = false;
   /** If the stream has a newer snapshot than `snapshot`, when that one was pinned. */
   heldBackSince: number | undefined;
+  /** The views that stay at an earlier snapshot of `stream`. */
+  readonly frozenViews = new Set<View>();
+  /** Runs when the lease of a replaced `snapshot` ends. */
+  expiryTimer: ReturnType<typeof setTimeout> | undefined;
   /** What `state.value` was computed from. */
   #inputs: readonly unknown[] = [];
 
@@ -69,6 +73,8 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   /** Names the kind and the functions of the subscription. */
   shape = "";
   #deliveredState: State | undefined;
+  /** A caller of `getState` has seen another state than `#deliveredState`, as during a lapse of the lease that has since ended. */
+  #hasUndeliveredRead = false;
   /** Replaces the state until that has loaded. */
   #previousState: State | undefined;
   readonly #waiters = new Set<() => void>();
@@ -76,6 +82,12 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   constructor(private readonly listener: (state: State) => void) {}
 
   getState(): State {
+    const state = this.#computeState();
+    this.#hasUndeliveredRead ||= this.#deliveredState !== undefined && !isShallowEqual(state, this.#deliveredState);
+    return state;
+  }
+
+  #computeState(): State {
     const state = this.getOwnState();
     if (!this.isLoading()) this.#previousState = undefined;
     return this.#previousState ?? state;
@@ -106,10 +118,12 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   protected abstract isLoading(): boolean;
   protected abstract release(): void;
 
-  /** Calls the listener if the state differs from the last that it saw, or from `initialState`. */
+  /** Calls the listener if the state differs from `initialState`, from the last that it saw, or from one that was read since. */
   protected deliverState(initialState: State): void {
-    const state = this.getState();
-    if (!this.isClosed && !isShallowEqual(state, this.#deliveredState ?? initialState)) {
+    const state = this.#computeState();
+    const hasChanged = this.#hasUndeliveredRead || !isShallowEqual(state, this.#deliveredState ?? initialState);
+    if (!this.isClosed && hasChanged) {
+      this.#hasUndeliveredRead = false;
       this.#deliveredState = state;
       callIsolated(() => this.listener(state));
     }
@@ -195,6 +209,11 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
 
   getFinalError(): ReadsetError | undefined {
     return this.view.stream.isEnded ? this.view.stream.failure : undefined;
+  }
+
+  /** Reports whether a server has answered for this subscription, with a timestamp from after it opened. */
+  hasFreshSnapshot(): boolean {
+    return (this.view.snapshot?.generation ?? -Infinity) >= this.requiredGeneration;
   }
 
   /** Reports whether the state has an unlabeled error, or else a value or thrown error labeled `timestamp` or later. */

@@ -9,8 +9,8 @@ export const ada = { user: "ada", getToken: () => makeToken("ada", 1, "s") };
 export const ben = { user: "ben", getToken: () => makeToken("ben", 1, "s") };
 
 /** Returns a server and a storage. A client stays offline until the test accepts its token with `connect`. */
-export async function startDevice(t: TestContext) {
-  const server = await startMockServer(t);
+export async function startDevice(t: TestContext, hello: { wallClockMs?: number } = {}) {
+  const server = await startMockServer(t, hello);
   const storage = new MemoryStorage();
   const outcomes: string[] = [];
   async function startClient(options: Partial<ClientOptions> = {}) {

@@ -19,7 +19,11 @@ export class MockConnection {
   /** Decides the answer to a probe of request ids, which is not among the lines either. */
   retentionMs = 24 * 3600_000;
 
-  constructor(readonly socket: WebSocket) {
+  /** `readTimeMs` is the server's clock. */
+  constructor(
+    readonly socket: WebSocket,
+    readTimeMs: () => number,
+  ) {
     socket.on("message", (data: Buffer) => {
       for (const text of data.toString().split("\n")) {
         const line = JSON.parse(text) as Line;
@@ -29,7 +33,7 @@ export class MockConnection {
           if (this.pingCount === 1)
             socket.send(JSON.stringify({ type: "heartbeat", id: line.id, timeMs: 1, lagMs: 1 }));
         } else if (line["function"] === "#requestIdProbe") {
-          const isExpired = Date.now() - getRequestTimeMs(String(line["requestId"])) > this.retentionMs;
+          const isExpired = readTimeMs() - getRequestTimeMs(String(line["requestId"])) > this.retentionMs;
           socket.send(JSON.stringify(makeErrorLine(line.id, isExpired ? "request_expired" : "not_found")));
         } else {
           this.unreadLines.push(line);
@@ -71,7 +75,7 @@ export async function startMockServer(t: TestContext, hello: object = {}) {
   let connectionCount = 0;
   server.on("connection", (socket) => {
     connectionCount++;
-    unaccepted.push(new MockConnection(socket));
+    unaccepted.push(new MockConnection(socket, () => (hello as { wallClockMs?: number }).wallClockMs ?? Date.now()));
     socket.send(JSON.stringify({ type: "hello", version: 1, heartbeatIntervalMs: 60_000, ...hello }));
   });
   await once(server, "listening");

@@ -65,6 +65,10 @@ export class Simulation {
   linkDelayMs = 0;
   /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
   clockOffsetMs = 1_800_000_000_000;
+  /** Added to the wall clock of every page. */
+  deviceClockErrorMs = 0;
+  /** The server refuses one in four new requests with `rate_limited`, and stores that refusal. */
+  hasRateLimit = false;
 
   #randomState: number;
   #timeMs = 0;
@@ -152,7 +156,7 @@ export class Simulation {
         setItem: (key: string, value: string) => tabItems.set(key, value),
       },
       { getRandomValues: (bytes: Uint8Array) => bytes.map(() => this.drawInteger(256)) },
-      { now: () => this.#getWallClockMs() },
+      { now: () => this.#getWallClockMs() + this.deviceClockErrorMs },
       Object.create(Math, { random: { value: () => this.drawInteger(2 ** 20) / 2 ** 20 } }),
       { now: () => this.#timeMs },
       (run: () => void, delayMs: number) => this.#schedule({ timeMs: this.#timeMs + delayMs, page, run }),
@@ -288,7 +292,8 @@ export class Simulation {
     };
     if (!this.isOnline) return disconnect();
     this.#disconnects.add(disconnect);
-    sendLine({ type: "hello", version: 1, heartbeatIntervalMs: session ? 800 : 3600_000 });
+    const heartbeatIntervalMs = session ? 800 : 3600_000;
+    sendLine({ type: "hello", version: 1, heartbeatIntervalMs, wallClockMs: this.#getWallClockMs() });
     renewLease();
   }
 
@@ -297,8 +302,12 @@ export class Simulation {
     if (this.drawInteger(30) === 0) return makeError("overloaded", true);
     const idTimeMs = parseInt(requestId.replace("-", "").slice(0, 12), 16);
     if (this.#getWallClockMs() - idTimeMs > this.options.retentionMs) return makeError("request_expired", false);
+    if (idTimeMs - this.#getWallClockMs() > 24 * 3600_000) return makeError("invalid_request", false);
     if (!functionName.startsWith("m:")) return makeError("not_found", false);
     const recordKey = `${user} ${requestId}`;
+    if (this.hasRateLimit && !this.#requestRecords.has(recordKey) && this.drawInteger(4) === 0) {
+      this.#requestRecords.set(recordKey, makeError("rate_limited", false, 1500));
+    }
     if (!this.#requestRecords.has(recordKey)) {
       const timestamp = this.commits.push({ functionName, user });
       this.#requestRecords.set(recordKey, { type: "reply", timestamp, value: null });
@@ -317,6 +326,6 @@ class ModelSocket {
   close?: () => void;
 }
 
-function makeError(code: string, retryable: boolean): object {
-  return { type: "error", error: { code, message: code, retryable } };
+function makeError(code: string, retryable: boolean, retryAfterMs?: number): object {
+  return { type: "error", error: { code, message: code, retryable, retryAfterMs } };
 }
