@@ -1,14 +1,18 @@
 // Turns the outcomes of mutations into messages. Those restored after a reload take the same path.
+// The dispatch board and the market have one offline queue, so either page may get the outcome of the other's call.
 
 import { ReadsetError, type Reply } from "readset/client";
-import { api } from "./api";
 import { formatId } from "./format";
 
 const SUCCESS_DURATION_MS = 5000;
+// The two apps have different schemas, so one page cannot import the typed references of both.
+const LOAD_CLAIM = "loads:claimLoad";
+const STOP_COMPLETION = "routes:completeStop";
+const MARKET_CLAIM = "market:claimPosting";
 
 interface Call {
   functionName: string;
-  args: { truck?: string; load?: string };
+  args: { truck?: string; load?: string; reference?: string };
 }
 
 export interface Message {
@@ -34,9 +38,9 @@ export function dismissMessage(id: number): void {
   setMessages(messages.filter((message) => message.id !== id));
 }
 
-export function describeCall({ functionName, args: { truck = "", load = "" } }: Call): string {
-  const action =
-    functionName === api.loads.claimLoad.functionName ? `claim of ${formatId(load)}` : "completion of a stop";
+export function describeCall({ functionName, args: { truck = "", load = "", reference = "a load" } }: Call): string {
+  if (functionName === MARKET_CLAIM) return `the claim of ${reference}`;
+  const action = functionName === LOAD_CLAIM ? `claim of ${formatId(load)}` : "completion of a stop";
   return `the ${action} for truck ${formatId(truck)}`;
 }
 
@@ -58,8 +62,14 @@ function describeOutcome(call: Call, outcome: Reply<unknown> | Error): [Message[
     const isUnknown = outcome instanceof ReadsetError && outcome.code === "outcome_unknown";
     return ["failure", `Could not ${isUnknown ? "confirm" : "save"} ${describeCall(call)}: ${outcome.message}`];
   }
+  if (call.functionName === MARKET_CLAIM) {
+    const { reference = "a load" } = call.args;
+    return outcome.value === true
+      ? ["success", `You claimed ${reference}.`]
+      : ["failure", `Somebody else has claimed ${reference}.`];
+  }
   const [load, truck] = [formatId(call.args.load ?? ""), formatId(call.args.truck ?? "")];
-  if (call.functionName === api.routes.completeStop.functionName) {
+  if (call.functionName === STOP_COMPLETION) {
     return outcome.value === null
       ? ["failure", `That stop of truck ${truck} was already completed.`]
       : ["success", `You completed a stop of truck ${truck}.`];

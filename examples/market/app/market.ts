@@ -52,8 +52,9 @@ export const searchLoads = query({
 });
 
 /** Returns whether the load was still open. */
+/** `reference` lets a page name the load in a claim that it has restored after a reload. */
 export const claimPosting = mutation({
-  args: { id: v.string() },
+  args: { id: v.string(), reference: v.optional(v.string()) },
   handler: async (ctx, { id }) => {
     if ((await ctx.db.get("postings", id))?.state !== "open") return false;
     await ctx.db.patch("postings", id, { state: "claimed" });

@@ -3,6 +3,7 @@ import { useMutation, usePaginatedQuery, usePendingMutations, useQueryState } fr
 import { ActionButton } from "../../dispatch/web/ActionButton";
 import { Card } from "../../dispatch/web/Card";
 import { formatRate } from "../../dispatch/web/format";
+import { showOutcomeWhenSettled } from "../../dispatch/web/outcomes";
 import { api } from "./api";
 
 const PAGE_LENGTH = 15;
@@ -10,7 +11,6 @@ const PAGE_LENGTH = 15;
 /** The open loads for the equipment, or those of them that match the search. */
 export function Board({ equipment }: { equipment: string[] }) {
   const [text, setText] = useState("");
-  const [notice, setNotice] = useState("");
   const isSearching = text.trim() !== "";
   const board = usePaginatedQuery(api.market.listBoard, { equipment }, { initialNumItems: PAGE_LENGTH });
   const found = useQueryState(api.market.searchLoads, isSearching ? { equipment, text } : "skip");
@@ -20,19 +20,13 @@ export function Board({ equipment }: { equipment: string[] }) {
   const rows = isSearching ? found.value : board.status === "LoadingFirstPage" ? undefined : board.results;
 
   function sendClaim(id: string, reference: string) {
-    claimPosting({ id }).then(
-      (isClaimed) => setNotice(isClaimed ? `You claimed ${reference}.` : `${reference} is no longer available.`),
-      (error: Error) => setNotice(`The claim of ${reference} failed: ${error.message}`),
-    );
+    const args = { id, reference };
+    showOutcomeWhenSettled({ functionName: api.market.claimPosting.functionName, args }, claimPosting(args));
   }
 
   // The card always has a value, so that the search field keeps its focus while a result loads.
   return (
-    <Card
-      title="Board"
-      subtitle={notice || (isSearching ? "Best matches" : "Best paying first")}
-      state={{ ...state, value: null }}
-    >
+    <Card title="Board" subtitle={isSearching ? "Best matches" : "Best paying first"} state={{ ...state, value: null }}>
       <input
         type="search"
         aria-label="Search"

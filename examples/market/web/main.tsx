@@ -2,6 +2,8 @@ import { StrictMode, useState } from "react";
 import { createRoot } from "react-dom/client";
 import { ReadsetClient } from "readset/client";
 import { ReadsetProvider } from "readset/react";
+import { Notices } from "../../dispatch/web/Notices";
+import { showOutcome } from "../../dispatch/web/outcomes";
 import { EQUIPMENT_TYPES } from "../app/region";
 import { Board } from "./Board";
 import { NearestMap } from "./NearestMap";
@@ -22,6 +24,7 @@ function Market() {
         <Totals equipment={equipment} onChange={setEquipment} />
         <NearestMap equipment={equipment} />
       </main>
+      <Notices />
     </>
   );
 }
@@ -30,7 +33,7 @@ const { serverUrls } = (await (await fetch("../config.json")).json()) as { serve
 
 createRoot(document.getElementById("root")!).render(
   <StrictMode>
-    <ReadsetProvider client={new ReadsetClient({ urls: serverUrls })}>
+    <ReadsetProvider client={new ReadsetClient({ urls: serverUrls, onRestoredOutcome: showOutcome })}>
       <Market />
     </ReadsetProvider>
   </StrictMode>,

@@ -7,14 +7,22 @@ import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } f
 import { REPOSITORY, runCommand, startCluster, type Cluster } from "./support/cluster";
 import { waitUntil } from "./support/wait";
 
+const MARKET_HEIGHT = 400;
+
 let cluster: Cluster, browser: Browser, pageUrl: string;
 const pageErrors: Error[] = [];
 
+/**
+ * A client only prefers its first server. It takes the other if the first is slow to answer, or still turns clients away
+ * just after an outage, and returns up to 70 s later. So the tab loads again until it is on `server`.
+ */
 async function openTab(server: number, truck: number, width = 1280): Promise<Page> {
   const tab = await browser.newPage({ viewport: { width, height: 720 } });
   tab.on("pageerror", (error) => pageErrors.push(error));
-  await tab.goto(`${pageUrl}/?server=${server}&truck=000-T000${truck}`);
-  await tab.getByText(`Live on server ${server}`).waitFor();
+  await waitUntil(async () => {
+    await tab.goto(`${pageUrl}/?server=${server}&truck=000-T000${truck}`);
+    return (await tab.getByText("Live on server").innerText()) === `Live on server ${server}`;
+  });
   await tab.locator("[data-load]").first().waitFor();
   return tab;
 }
@@ -44,8 +52,15 @@ function readBookings(tab: Page): Promise<string[]> {
   return tab.getByRole("list", { name: "Booked loads" }).locator(".badge").allInnerTexts();
 }
 
-/** Takes a tab offline, until the returned function is called. */
-async function disconnectTab(tab: Page): Promise<() => void> {
+async function openMarket(): Promise<Page> {
+  const tab = await browser.newPage({ viewport: { width: 1280, height: MARKET_HEIGHT } });
+  tab.on("pageerror", (error) => pageErrors.push(error));
+  await tab.goto(`${pageUrl}/market/`);
+  return tab;
+}
+
+/** Takes a tab offline once it shows `rowSelectors`, until the returned function is called. */
+async function disconnectPage(tab: Page, rowSelectors: string[], offlineText: string): Promise<() => void> {
   let isOffline = false;
   const sockets: WebSocketRoute[] = [];
   await tab.routeWebSocket(/\/v1\/sync/, (socket) => {
@@ -54,13 +69,15 @@ async function disconnectTab(tab: Page): Promise<() => void> {
     socket.connectToServer();
   });
   await tab.reload();
-  await tab.locator("[data-stop]").first().waitFor();
-  await tab.locator("[data-load]").first().waitFor();
+  for (const selector of rowSelectors) await tab.locator(selector).first().waitFor();
   isOffline = true;
   await Promise.all(sockets.map((socket) => socket.close()));
-  await tab.getByText("Reconnecting").waitFor();
+  await tab.getByText(offlineText).first().waitFor();
   return () => (isOffline = false);
 }
+
+const disconnectTab = (tab: Page) => disconnectPage(tab, ["[data-stop]", "[data-load]"], "Reconnecting");
+const disconnectMarket = (tab: Page) => disconnectPage(tab, ["[data-posting]"], "May be out of date");
 
 async function waitForBoard(tab: Page, expected: string[]): Promise<void> {
   await waitUntil(async () => String(await readBoard(tab)) === String(expected));
@@ -164,6 +181,37 @@ describe("the demo", NEEDS_BROWSER, () => {
     }
     await tab.close();
   });
+
+  test("of two tabs that claim one load of the market, only the winner reads that it has claimed it", async () => {
+    const tabs = [await openMarket(), await openMarket()];
+    const id = await tabs[0]!.locator("[data-posting]").last().getAttribute("data-posting");
+    const reconnects = await Promise.all(tabs.map((tab) => disconnectMarket(tab)));
+    for (const tab of tabs) await tab.locator(`[data-posting="${id}"] button`).click();
+    const texts: string[] = [];
+    for (const [index, tab] of tabs.entries()) {
+      reconnects[index]!();
+      texts.push(await tab.getByRole("alert").innerText());
+    }
+    assert.match(texts.join(), /^You claimed (\S+)\.,Somebody else has claimed \1\.$/);
+    // The click has scrolled the page.
+    const { y, height } = (await tabs[1]!.getByRole("alert").boundingBox())!;
+    assert.ok((await tabs[1]!.evaluate(() => scrollY)) > 0 && y >= 0 && y + height <= MARKET_HEIGHT);
+    for (const tab of tabs) await tab.close();
+  });
+
+  for (const path of ["/market/", "/"]) {
+    test(`a claim that the market has queued gets its outcome on the next page, ${path}`, async () => {
+      const tab = await openMarket();
+      const reconnect = await disconnectMarket(tab);
+      const reference = await tab.locator("[data-posting] .id").first().innerText();
+      await tab.getByRole("button", { name: `Claim ${reference}` }).click();
+      await tab.goto(pageUrl + path);
+      await tab.getByText(`Not confirmed yet: the claim of ${reference}.`).waitFor();
+      reconnect();
+      assert.equal(await tab.getByRole("alert").innerText(), `You claimed ${reference}.`);
+      await tab.close();
+    });
+  }
 
   test("a double-click claims one load and completes one stop", async () => {
     const tab = await openTab(1, 4);
