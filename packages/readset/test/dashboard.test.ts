@@ -8,6 +8,7 @@ import type { Browser, Page, Route } from "playwright-core";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, startCluster, startTestApp, type Cluster } from "./support/cluster";
 import { startProxy } from "./support/proxy";
+import { startMockService } from "./support/service";
 import { waitUntil } from "./support/wait";
 
 let cluster: Cluster, browser: Browser;
@@ -360,6 +361,59 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await tab.getByRole("button", { name: "Sign in" }).click();
     await button.click();
     assert.equal(await findVisible(tab, /^(true|false)$/).innerText(), "true");
+  });
+
+  for (const change of ["a sign-out", "a change of server", "a change in the order of the arguments"]) {
+    test(`a mutation whose reply was lost commits once after ${change}`, async () => {
+      let tab = await openDashboard("functions/tasks%3Aput");
+      const args = { id: change, list: "lost", rank: 4 };
+      const runMutation = async (args: object) => {
+        await tab.getByLabel("Arguments").fill(JSON.stringify(args));
+        await tab.getByRole("button", { name: "Run mutation" }).click();
+      };
+      await tab.route("**/v1/mutation", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+      await runMutation(args);
+      const advice = await tab.getByText("may have committed").innerText();
+      if (change === "a sign-out") {
+        await tab.getByRole("button", { name: "Sign out" }).click();
+        await tab.getByLabel("Admin token").fill(cluster.adminToken);
+        await tab.getByRole("button", { name: "Sign in" }).click();
+      } else if (change === "a change of server") {
+        tab = await openDashboard("functions/tasks%3Aput", cluster.adminToken, cluster.urls[1]);
+        await tab.getByLabel("Request id").fill(/request id (\S+)\./.exec(advice)![1]!);
+      }
+      const retryArgs = change.includes("order") ? Object.fromEntries(Object.entries(args).reverse()) : args;
+      await runMutation(retryArgs);
+      assert.equal(await findVisible(tab, /^(true|false)$/).innerText(), "true");
+      await runMutation(retryArgs);
+      await findVisible(tab, "false").waitFor();
+    });
+  }
+
+  test("a refused mutation is in doubt only if an earlier attempt has no answer", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    const json = { error: { code: "unavailable", message: "the mutation did not commit", retryable: true } };
+    await tab.route("**/v1/mutation", (route) => route.fulfill({ status: 503, json }));
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    await button.click();
+    assert.equal(await tab.getByText("did not commit").innerText(), "the mutation did not commit");
+    await tab.route("**/v1/mutation", (route) => route.abort(), { times: 1 });
+    await button.click();
+    await tab.getByText("The mutation may have committed").waitFor();
+    await button.click();
+    await tab.getByText(/did not commit.*this attempt\. An earlier attempt may have committed/s).waitFor();
+  });
+
+  test("an action that outlasts the timeout of a mutation shows its result", async (t) => {
+    const service = await startMockService(t);
+    const tab = await openDashboard("functions/actions%3Arelay");
+    await tab.getByLabel("Arguments").fill(JSON.stringify({ url: service.url }));
+    await tab.clock.install();
+    await tab.getByRole("button", { name: "Run action" }).click();
+    const { response } = await service.receive();
+    await tab.clock.fastForward(60_000);
+    response.end("late result");
+    await tab.getByText("late result").waitFor();
   });
 
   test("a mutation that is answered while another page is open commits once", async () => {

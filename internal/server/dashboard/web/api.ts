@@ -5,6 +5,8 @@ const tokenKey = "readset-admin-token";
 const silenceTimeoutMs = 3000;
 /** The server's own timeout is 10 s. */
 const callTimeoutMs = 15_000;
+/** The key of an unanswered mutation's request id in sessionStorage starts with this. */
+export const requestIdPrefix = "request-id ";
 const staleMessage = "the subscription is stale, because storage is unavailable or the server is overloaded";
 
 /** A body of the HTTP protocol, or the data of an event. */
@@ -19,8 +21,9 @@ export interface Reply {
 export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
 export const wasTokenRefused = () => sessionStorage.getItem(tokenKey) === "";
 
+/** Keeps the unanswered mutations, which would otherwise commit twice if they are run again. */
 export function signOut(): void {
-  sessionStorage.clear();
+  for (const key of Object.keys(sessionStorage)) if (!key.startsWith(requestIdPrefix)) sessionStorage.removeItem(key);
   location.reload();
 }
 
@@ -82,7 +85,9 @@ export async function callFunction(
   call: { function: string; requestId?: string },
   argumentsJson: string,
 ): Promise<Reply> {
-  const [body, signal] = [encodeObject(call, "args", argumentsJson), AbortSignal.timeout(callTimeoutMs)];
+  // An action may run for minutes. If the server is silent meanwhile, the page's banner says so.
+  const signal = kind === "action" ? null : AbortSignal.timeout(callTimeoutMs);
+  const body = encodeObject(call, "args", argumentsJson);
   const response = await sendRequest(`v1/${kind}`, { method: "POST", body, signal });
   const reply = (await response.json().catch(() => ({}))) as Reply;
   if (!("value" in reply) && !reply.error) throw new Error(`HTTP status ${response.status}, without a reply`);

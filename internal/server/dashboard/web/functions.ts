@@ -1,12 +1,14 @@
-import { callFunction, createRequestId, describeError } from "./api.js";
+import { callFunction, createRequestId, describeError, requestIdPrefix } from "./api.js";
 import type { Reply } from "./api.js";
 import { createBadge, createBox, createCard, createCode, createElement, createMuted } from "./dom.js";
 import { formatDuration, formatTimestamp } from "./format.js";
 import type { AppFunction } from "./reports.js";
 import { createChooser } from "./route.js";
 
-const retryAdvice =
-  "The mutation may have committed. Run it again with the same arguments to find out: it commits at most once.";
+/** The request id is stored only in this tab, for this server's address. */
+const formatRetryAdvice = (subject: string, requestId: string) =>
+  `${subject} may have committed. Run it again in this tab with the same arguments to find out: it commits at most once. ` +
+  `In another tab or on another server, first enter the request id ${requestId}.`;
 
 const doubleClickIntervalMs = 500;
 
@@ -36,18 +38,30 @@ const finalCodes = ["not_found", "invalid_arguments", "function_timeout", "limit
 const isFinalReply = ({ timestamp, error }: Reply): boolean =>
   Boolean(timestamp) || finalCodes.includes(error?.code ?? "");
 
+/** Gives equal values the same text, whatever the order of their members. */
+function normalizeJson(json: string): string {
+  return JSON.stringify(JSON.parse(json), (_, value: unknown) =>
+    value && typeof value === "object" && !Array.isArray(value)
+      ? Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)))
+      : value,
+  );
+}
+
+function renderFailure(error: unknown, advice: string): HTMLElement {
+  return createCard("Error", "", createElement("pre", {}, `${describeError(error)}\n\n${advice}`.trim()));
+}
+
 function renderReply(
   callee: AppFunction,
   { value, timestamp, error }: Reply,
   seconds: number,
-  isOutcomeKnown: boolean,
+  advice: string,
 ): HTMLElement {
   const note = createBox("badges", formatDuration(seconds));
   if (error) {
     note.append(createBadge(error.code, "failure"));
     const parts = [error.message, error.data === undefined ? "" : JSON.stringify(error.data, null, 2), error.detail];
-    if (!isOutcomeKnown) parts.push(retryAdvice);
-    return createCard("Error", note, createElement("pre", {}, parts.filter(Boolean).join("\n\n")));
+    return createCard("Error", note, createElement("pre", {}, [...parts, advice].filter(Boolean).join("\n\n")));
   }
   const verb = callee.kind === "mutation" ? "committed" : "read";
   note.append(createBadge(timestamp ? `${verb} at ${formatTimestamp(timestamp)}` : "returned", "success"));
@@ -69,37 +83,65 @@ function renderRunner(callee: AppFunction): HTMLElement {
   const button = createElement("button", { className: "primary" }, `Run ${callee.kind}`);
   const output = createElement("div", { ariaLive: "polite" });
 
-  const pendingPrefix = `request-id ${callee.name} `;
+  const idInput = createElement("input", {
+    ariaLabel: "Request id",
+    placeholder: "Request id of an unanswered run",
+    size: 36,
+  });
+
+  /** The rest of a key is the JSON of the arguments, as it was first sent. */
+  const pendingPrefix = `${requestIdPrefix}${callee.name} `;
+  const listPendingKeys = () => Object.keys(sessionStorage).filter((key) => key.startsWith(pendingPrefix));
 
   /** A mutation keeps its request id until its outcome has been shown, so running it again cannot commit it twice. */
-  async function runFunction(): Promise<HTMLElement> {
-    const call = { function: callee.name };
-    const pendingKey = pendingPrefix + JSON.stringify(JSON.parse(editor.value));
-    const earlierId = sessionStorage.getItem(pendingKey);
+  async function runMutation(argumentsJson: string): Promise<HTMLElement> {
+    const normalJson = normalizeJson(argumentsJson);
+    const earlierKey = listPendingKeys().find((key) => normalizeJson(key.slice(pendingPrefix.length)) === normalJson);
+    const pendingKey = earlierKey ?? pendingPrefix + argumentsJson;
+    const earlierId = idInput.value.trim() || sessionStorage.getItem(pendingKey);
     const requestId = earlierId ?? createRequestId();
-    const isMutation = callee.kind === "mutation";
-    if (isMutation) sessionStorage.setItem(pendingKey, requestId);
+    if (!earlierId) sessionStorage.setItem(pendingKey, requestId);
+    const advice = formatRetryAdvice("The mutation", requestId);
+    return runCall({ requestId }, pendingKey.slice(pendingPrefix.length), advice, (reply) => {
+      if (reply.error?.code === "outcome_unknown") return advice;
+      if (earlierId && !isFinalReply(reply))
+        return `That applies to this attempt. ${formatRetryAdvice("An earlier attempt", requestId)}`;
+      if (output.isConnected && sessionStorage.getItem(pendingKey) === requestId) sessionStorage.removeItem(pendingKey);
+      idInput.value = "";
+      return "";
+    });
+  }
+
+  /** It shows `failureAdvice` if there is no reply, and the result of `handleReply` below an error. */
+  async function runCall(
+    fields: { requestId?: string },
+    argumentsJson: string,
+    failureAdvice = "",
+    handleReply: (reply: Reply) => string = () => "",
+  ): Promise<HTMLElement> {
     const startTime = performance.now();
-    const reply = await callFunction(
-      callee.kind,
-      callee.kind === "query" ? call : { ...call, requestId },
+    try {
+      const reply = await callFunction(callee.kind, { function: callee.name, ...fields }, argumentsJson);
+      return renderReply(callee, reply, (performance.now() - startTime) / 1000, handleReply(reply));
+    } catch (error) {
+      return renderFailure(error, failureAdvice);
+    }
+  }
+
+  async function runFunction(): Promise<HTMLElement> {
+    JSON.parse(editor.value);
+    if (callee.kind === "mutation") return runMutation(editor.value);
+    if (callee.kind === "query") return runCall({}, editor.value);
+    return runCall(
+      { requestId: createRequestId() },
       editor.value,
+      "The action may have had effects, or may still be running.",
     );
-    const isOutcomeKnown = !isMutation || (earlierId ? isFinalReply(reply) : !reply.error?.retryable);
-    if (isOutcomeKnown && output.isConnected) sessionStorage.removeItem(pendingKey);
-    return renderReply(callee, reply, (performance.now() - startTime) / 1000, isOutcomeKnown);
   }
 
-  for (const key of Object.keys(sessionStorage).filter((key) => key.startsWith(pendingPrefix))) {
-    const text = `${key.slice(pendingPrefix.length)}\n\n${retryAdvice}`;
+  for (const key of listPendingKeys()) {
+    const text = `${key.slice(pendingPrefix.length)}\n\n${formatRetryAdvice("The mutation", sessionStorage.getItem(key)!)}`;
     output.append(createCard("Unanswered run", "", createElement("pre", {}, text)));
-  }
-
-  function renderFailure(error: unknown): HTMLElement {
-    let advice = callee.kind === "mutation" ? retryAdvice : "";
-    if (callee.kind === "action") advice = "The action may have had effects, or may still be running.";
-    if (error instanceof SyntaxError) advice = "The arguments must be JSON.";
-    return createCard("Error", "", createElement("pre", {}, `${describeError(error)}\n\n${advice}`.trim()));
   }
 
   // A run often ends before the second click of a double-click, or the repeat of a key that is held.
@@ -109,7 +151,11 @@ function renderRunner(callee: AppFunction): HTMLElement {
     button.disabled = true;
     const interval = new Promise((resolve) => setTimeout(resolve, doubleClickIntervalMs));
     output.replaceChildren(createBox("card empty", "Running…"));
-    output.replaceChildren(await runFunction().catch(renderFailure));
+    output.replaceChildren(
+      await runFunction().catch((error: unknown) =>
+        renderFailure(error, error instanceof SyntaxError ? "The arguments must be JSON." : ""),
+      ),
+    );
     await interval;
     button.disabled = false;
   };
@@ -132,7 +178,7 @@ function renderRunner(callee: AppFunction): HTMLElement {
     badges,
     createBox("toolbar", createMuted("Arguments"), createCode(signature.join(", ") || "none")),
     editor,
-    createBox("toolbar", button, createMuted(hint)),
+    createBox("toolbar", button, callee.kind === "mutation" ? idInput : "", createMuted(hint)),
   );
   return createBox("rows", card, output);
 }

@@ -1,0 +1,15 @@
+# The market and the dashboard reported outcomes that had not happened
+
+- **Found:** An independent test of the pages in Chromium.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| The loser of a claim on the market read "You claimed", in 7 of 7 races | It tested the reply, and not its `value` | The market uses the dispatch board's messages |
+| A queued claim of the market got no message after a reload, and a wrong one on the dispatch board. A message could be off the screen | The pages share one queue, but each knew only its own calls | Both describe the calls of both, at a fixed position |
+| The dashboard gave up on an action after 15 s | It had a mutation's timeout | An action has none |
+| "Run it again, it commits at most once" committed twice after a sign-out, with the keys in another order, or on another server | The request id was removed, was looked up by the text, or was in another origin's storage | It survives a sign-out, is looked up by value, and is shown, so that it can be entered elsewhere |
+| One card said "did not commit" and "may have committed" | Every retryable error counted as unknown | Only `outcome_unknown` does, and an earlier attempt is named as such |
+
+The docs and the starter read `value` correctly.
+
+- **Tests:** `demo.test.ts`, `dashboard.test.ts`.
