@@ -61,7 +61,7 @@ func TestWebAPIsMatchNode(t *testing.T) {
 		Results map[string]json.RawMessage
 	}
 	require.NoError(t, json.Unmarshal(output, &expected))
-	require.Len(t, expected.Results, 5)
+	require.Len(t, expected.Results, 7)
 
 	f := startServer(t, servertest.NewConfig())
 	require.NoError(t, f.deployModule("web", string(source)+`
@@ -86,7 +86,7 @@ func TestMistakesInTypeScriptActions(t *testing.T) {
 		`ctx.runMutation("app:write", {}, { retries: 1 })`:           `does not support the option "retries"`,
 		`ctx.runAction("app:recurse")`:                               "nested deeper than the limit of 8",
 		`ctx.runQuery("app:fetches")`:                                "fetch is not supported in queries",
-		`new Response("a").body`:                                     "the stream of a body is not supported",
+		`new Response("a").body.pipeTo()`:                            "pipeTo() is not supported",
 		`new FormData()`:                                             "FormData is not supported",
 		`crypto.subtle.generateKey()`:                                "generateKey() is not supported",
 		`crypto.subtle.digest("MD5", new Uint8Array())`:              `the hash "MD5" is not supported`,

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/readset/readset/internal/server/egress"
 )
 
 const (
@@ -85,6 +87,11 @@ func fetchDocument(ctx context.Context, documentURL string, target any) error {
 	return json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(target)
 }
 
+// providerConnections is the connection pool for the identity provider. Tests replace it.
+var providerConnections = &http.Transport{
+	Proxy: http.ProxyFromEnvironment, HTTP2: egress.NewHTTP2Config(), TLSHandshakeTimeout: providerTimeout, IdleConnTimeout: time.Minute,
+}
+
 // providerTransport checks the URL of every request, also of one that follows a redirect.
 type providerTransport struct{}
 
@@ -92,7 +99,7 @@ func (providerTransport) RoundTrip(request *http.Request) (*http.Response, error
 	if err := checkProviderURL(request.URL.String()); err != nil {
 		return nil, err
 	}
-	return http.DefaultTransport.RoundTrip(request)
+	return providerConnections.RoundTrip(request)
 }
 
 // checkProviderURL refuses a URL on whose path to the server the keys could be replaced.

@@ -23,8 +23,8 @@ func TestKeysAreNotFetchedOverPlainHTTPAfterARedirect(t *testing.T) {
 		fmt.Fprintf(writer, `{"keys":[%s]}`, formatKey("a"))
 	}))
 	defer provider.Close()
-	defer func(original http.RoundTripper) { http.DefaultTransport = original }(http.DefaultTransport)
-	http.DefaultTransport = &http.Transport{Proxy: func(*http.Request) (*url.URL, error) { return url.Parse(provider.URL) }}
+	defer func(original *http.Transport) { providerConnections = original }(providerConnections)
+	providerConnections = &http.Transport{Proxy: func(*http.Request) (*url.URL, error) { return url.Parse(provider.URL) }}
 	_, err := fetchKeys(t.Context(), provider.URL)
 	require.ErrorContains(t, err, `"http://provider.example/keys" must use https`)
 }

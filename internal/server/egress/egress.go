@@ -5,6 +5,7 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -63,12 +67,19 @@ func NewTransport() *http.Transport {
 		Proxy:                  http.ProxyFromEnvironment,
 		DialContext:            (&net.Dialer{Timeout: DefaultTimeout, Control: checkSocketAddress}).DialContext,
 		ForceAttemptHTTP2:      true,
+		HTTP2:                  NewHTTP2Config(),
 		MaxIdleConns:           maxIdleCount,
 		MaxIdleConnsPerHost:    maxIdleCount,
 		IdleConnTimeout:        30 * time.Second,
 		TLSHandshakeTimeout:    DefaultTimeout,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 	}
+}
+
+// NewHTTP2Config returns the settings with which a transport closes a connection whose peer has become unreachable. The timeout of
+// a request ends only its stream, so without pings every later request would use that connection too.
+func NewHTTP2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 10 * time.Second}
 }
 
 // NewClient returns a client whose requests all end with ctx.
@@ -84,7 +95,38 @@ func checkRedirect(next *http.Request, previous []*http.Request) error {
 		return errors.New("a redirect from https to http, which would send the request unencrypted")
 	}
 	next.Header.Del("Referer") // the previous URL may hold a token
+	// net/http would keep these for a subdomain, and for another port or scheme.
+	if slices.ContainsFunc(previous, func(earlier *http.Request) bool { return getOrigin(earlier.URL) != getOrigin(next.URL) }) {
+		for _, name := range []string{"Authorization", "Cookie", "Cookie2", "Proxy-Authorization"} {
+			next.Header.Del(name)
+		}
+	}
 	return nil
+}
+
+func getOrigin(target *url.URL) [3]string {
+	defaultPort := "80"
+	if target.Scheme == "https" {
+		defaultPort = "443"
+	}
+	return [3]string{target.Scheme, strings.ToLower(target.Hostname()), cmp.Or(target.Port(), defaultPort)}
+}
+
+// SetEscapedPath makes the transport send path as it is. net/url would decode it, and so turn an escaped slash into a
+// separator, if it also has a character such as "|".
+func SetEscapedPath(request *http.Request, path string) {
+	target := request.URL
+	target.Path, _ = url.PathUnescape(path) // the comparison below detects a malformed escape
+	target.RawPath = path
+	if target.EscapedPath() == path {
+		return
+	}
+	// The transport sends Opaque unchanged, or as an absolute URL if it starts with "//", which a proxy for HTTP requires.
+	proxy, _ := http.ProxyFromEnvironment(request) // the transport reports the error
+	target.Opaque = path
+	if strings.HasPrefix(path, "//") || proxy != nil && target.Scheme == "http" {
+		target.Opaque = "//" + target.Host + path
+	}
 }
 
 type limitedTransport struct {
@@ -115,8 +157,12 @@ func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		release()
 		return nil, err
 	}
-	response.Body = &limitedBody{ReadCloser: http.MaxBytesReader(nil, response.Body, function.MaxHTTPBodyBytes), release: release}
+	response.Body = limitBody(response.Body, release)
 	return response, nil
+}
+
+func limitBody(body io.ReadCloser, release func()) io.ReadCloser {
+	return &limitedBody{ReadCloser: http.MaxBytesReader(nil, body, function.MaxHTTPBodyBytes), release: release}
 }
 
 // limitedBody counts the bytes after decompression.

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"bytes"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -9,7 +10,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,4 +99,93 @@ func TestRequestsEndWithTheAction(t *testing.T) {
 		_, err := readURL(NewClient(ctx, NewTransport()), mock.URL)
 		require.ErrorIs(t, err, cause)
 	}
+}
+
+// chainTransport opens no socket. It redirects to each of locations in turn, and records the credentials of each request.
+type chainTransport struct{ locations, credentials []string }
+
+func (c *chainTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	c.credentials = append(c.credentials, request.Header.Get("Authorization")+request.Header.Get("Cookie"))
+	if len(c.credentials) > len(c.locations) {
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
+	return &http.Response{StatusCode: http.StatusFound, Header: http.Header{"Location": {c.locations[len(c.credentials)-1]}}, Body: http.NoBody}, nil
+}
+
+func TestCredentialsStayWithinTheFirstOrigin(t *testing.T) {
+	for _, otherOrigin := range []string{"http://tenant.a.invalid/", "http://a.invalid:8080/", "http://b.invalid/"} {
+		transport := &chainTransport{locations: []string{"http://a.invalid:80/moved", otherOrigin, "/again", "http://a.invalid/"}}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://a.invalid/", nil)
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"a"}, "Cookie": {"c"}}
+		response, err := NewClient(t.Context(), transport).Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, []string{"ac", "ac", "", "", ""}, transport.credentials, otherOrigin)
+	}
+}
+
+func TestLimitAppliesToTheResultOfDecodeBody(t *testing.T) {
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write(make([]byte, function.MaxHTTPBodyBytes+1))
+	require.NoError(t, compressor.Close())
+	body, err := DecodeBody(&http.Response{Header: http.Header{"Content-Encoding": {"x-gzip"}}, Body: io.NopCloser(&compressed)}, func(int) error { return nil })
+	require.NoError(t, err)
+	_, err = io.ReadAll(body)
+	require.ErrorContains(t, err, "exceeds the limit")
+}
+
+// pipeListener accepts the connections that are sent to it.
+type pipeListener chan net.Conn
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) Close() error { return nil }
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+// droppingConnection loses what is written to it once isDead is set.
+type droppingConnection struct {
+	net.Conn
+	isDead atomic.Bool
+}
+
+func (c *droppingConnection) Write(content []byte) (int, error) {
+	if c.isDead.Load() {
+		return len(content), nil
+	}
+	return c.Conn.Write(content)
+}
+
+func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, listener, dialed := NewTransport(), make(pipeListener), make(chan *droppingConnection, 16)
+		transport.Proxy, transport.Protocols = nil, new(http.Protocols)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			connection := &droppingConnection{Conn: local}
+			listener <- remote
+			dialed <- connection
+			return connection, nil
+		}
+		service := &http.Server{Handler: http.NotFoundHandler(), Protocols: transport.Protocols}
+		go func() { _ = service.Serve(listener) }()
+		defer service.Close()
+		defer close(listener)
+		client := NewClient(t.Context(), transport)
+		client.Timeout = 4 * time.Second
+		_, err := readURL(client, "http://a.invalid/")
+		require.NoError(t, err)
+		(<-dialed).isDead.Store(true)
+		for range 8 {
+			_, err = readURL(client, "http://a.invalid/")
+		}
+		require.NoError(t, err)
+	})
 }

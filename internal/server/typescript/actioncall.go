@@ -110,11 +110,7 @@ func (c *actionCall) execute(operation string, head *callHead, content []byte) (
 		hasExisted, err := c.host.Cancel(head.Name)
 		return strconv.AppendBool(nil, hasExisted), err
 	}
-	response, err := c.fetch(&head.fetchHead, content)
-	if err != nil {
-		return json.Marshal(err.Error()) // the runtime throws it as a TypeError, which callers do not see
-	}
-	return json.Marshal(response)
+	return json.Marshal(c.fetch(&head.fetchHead, content)) // the runtime throws a failure as a TypeError, which callers do not see
 }
 
 func (i *instance) abortCall(arguments []quickjs.Value) (quickjs.Value, error) {

@@ -69,7 +69,13 @@ func (i *instance) decodeFormComponent(arguments []quickjs.Value) (quickjs.Value
 	if err != nil {
 		return quickjs.Undefined, err
 	}
-	source, decoded := []byte(strings.ReplaceAll(text, "+", " ")), make([]byte, 0, len(text))
+	decoded, _ := unicode.UTF8.NewDecoder().Bytes(decodePercentEscapes(strings.ReplaceAll(text, "+", " "))) // the decoder accepts all input
+	return i.vm.NewString(string(decoded)).Disown(), nil
+}
+
+// decodePercentEscapes keeps a "%" that starts no escape.
+func decodePercentEscapes(text string) []byte {
+	source, decoded := []byte(text), make([]byte, 0, len(text))
 	for len(source) > 0 {
 		if source[0] == '%' && len(source) >= 3 {
 			if extended, err := hex.AppendDecode(decoded, source[1:3]); err == nil {
@@ -79,8 +85,7 @@ func (i *instance) decodeFormComponent(arguments []quickjs.Value) (quickjs.Value
 		}
 		decoded, source = append(decoded, source[0]), source[1:]
 	}
-	decoded, _ = unicode.UTF8.NewDecoder().Bytes(decoded) // the decoder accepts all input
-	return i.vm.NewString(string(decoded)).Disown(), nil
+	return decoded
 }
 
 func (i *instance) encodeBase64(arguments []quickjs.Value) (quickjs.Value, error) {

@@ -18,7 +18,7 @@ const (
 // getRuntimeModules compiles the embedded code that hosts a module. The keys are paths in runtime/, without the extension.
 var getRuntimeModules = sync.OnceValues(func() (_ map[string]quickjs.Bytecode, err error) {
 	modules := map[string]quickjs.Bytecode{}
-	for _, name := range []string{mainRuntimeModule, actionRuntimeModule, "action/subtle", "web/clone", "web/encoding", "web/environment", "web/exception", "web/url"} {
+	for _, name := range []string{mainRuntimeModule, actionRuntimeModule, "action/bodies", "action/events", "action/subtle", "web/clone", "web/encoding", "web/environment", "web/exception", "web/url"} {
 		modules[name], err = compileRuntimeModule(name)
 		if err != nil {
 			return nil, err

@@ -54,13 +54,18 @@ func newURLParser() url.Parser {
 	)
 }
 
+func measureAuthority(text string) (byteCount int) {
+	if match := authorityPattern.FindStringSubmatch(lineBreakRemover.Replace(text)); match != nil {
+		return len(match[1])
+	}
+	return 0
+}
+
 // readURL returns nil if v is not a valid URL. base may be nil.
 func (i *instance) readURL(v quickjs.Value, base *url.Url) (parsed *url.Url, err error) {
 	text, err := i.readBoundedString(v, "URL", maxURLBytes)
 	if err == nil && len(text) > maxAuthorityBytes {
-		if match := authorityPattern.FindStringSubmatch(lineBreakRemover.Replace(text)); match != nil {
-			err = i.checkInputSize("URL, in its host and credentials,", len(match[1]), maxAuthorityBytes)
-		}
+		err = i.checkInputSize("URL, in its host and credentials,", measureAuthority(text), maxAuthorityBytes)
 	}
 	if err != nil {
 		return nil, err

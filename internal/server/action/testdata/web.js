@@ -29,6 +29,10 @@ export const cases = {
       () => new Headers({ "a b": "1" }),
       () => new Headers({ a: "1\r\nb: 2" }),
       () => new Headers([["a"]]),
+      () => new Headers({ a: "€" }),
+      () => [...new Headers({ Cookie: "a=1", cookie: "b=2", empty: " \t", one: "\n1", padded: "\u00a0é\u00a0" })],
+      // Quadratic time would exceed the limit of a run.
+      () => new Headers({ a: ` 1${" ".repeat(60_000)}2 ` }).get("a").length,
     );
   },
   async messages() {
@@ -49,6 +53,73 @@ export const cases = {
       () => new Response("", { status: 204 }),
       () => new Response("", { status: 99 }),
     );
+  },
+  streams() {
+    const readChunks = async (stream) => {
+      const chunks = [];
+      for await (const chunk of stream) chunks.push(chunk instanceof Uint8Array ? toHex(chunk) : chunk);
+      return chunks;
+    };
+    const fail = () => Promise.reject(new RangeError());
+    return tryEach(
+      async () => {
+        const response = new Response("é");
+        const isStream = response.body instanceof ReadableStream && response.body === response.body;
+        return [isStream, response.bodyUsed, await response.clone().text(), await response.text(), response.body.locked];
+      },
+      async () => {
+        const response = new Response("é");
+        return [await readChunks(response.body), response.bodyUsed, await tryEach(() => response.text())];
+      },
+      async () => {
+        const response = new Response("a", { status: 201 });
+        const copy = new Response(response.body, response);
+        return [copy.status, [...copy.headers], await copy.text(), response.bodyUsed];
+      },
+      async () => {
+        const request = new Request("http://a.invalid", { method: "PUT", body: "a" });
+        return new Request("http://b.invalid", request).text();
+      },
+      async () => {
+        const response = new Response("a");
+        return [await response.body.cancel(), response.bodyUsed, await tryEach(() => new Response(response.body))];
+      },
+      async () => {
+        const events = [];
+        const pull = (controller) => controller.enqueue(events.push(`pull ${controller.desiredSize}`));
+        const stream = new ReadableStream({ pull, cancel: (reason) => events.push(reason) }, { highWaterMark: 2 });
+        const reader = stream.getReader();
+        await sleep(0);
+        events.push(await reader.read(), await tryEach(() => stream.getReader()));
+        await sleep(0);
+        await reader.cancel("enough");
+        const ending = [await reader.read(), await reader.closed];
+        reader.releaseLock();
+        return [events.filter((event) => typeof event === "string"), ending, await tryEach(() => reader.read())];
+      },
+      () => Promise.all(ReadableStream.from([1, 2, 3]).tee().map(readChunks)),
+      () => Promise.all(new ReadableStream({ pull: fail }).tee().map(readChunks)),
+      () => new Response(new ReadableStream({ start: fail })).text(),
+      () => new Response(ReadableStream.from([1])).text(),
+      async () => {
+        const blob = new Blob(["é", new Uint8Array([97]), new Blob(["b"])], { type: "Text/CSV" });
+        const response = new Response(new File([blob], "a.csv", blob));
+        const copy = await response.blob();
+        return [blob.size, await blob.slice(-2).text(), [...response.headers], copy.type, await copy.text()];
+      },
+      () => [Blob, File, FormData, ReadableStream].map((type) => [type.name, {} instanceof type]),
+    );
+  },
+  events() {
+    const [target, seen, controller] = [new (class extends EventTarget {})(), [], new AbortController()];
+    const record = (event) => seen.push([event.type, event.detail, event.target === target]);
+    target.addEventListener("a", record, { once: true });
+    target.addEventListener("a", record);
+    target.addEventListener("a", { handleEvent: (event) => event.preventDefault() }, controller);
+    target.addEventListener("b", (event) => event.stopImmediatePropagation());
+    target.addEventListener("b", record);
+    const dispatch = (type) => target.dispatchEvent(new CustomEvent(type, { cancelable: true, detail: 1 }));
+    return [dispatch("a"), dispatch("a"), controller.abort(), dispatch("a"), dispatch("b"), seen];
   },
   async timers() {
     const events = [];

@@ -16,7 +16,9 @@ export function defineBuiltIn(target: object, name: PropertyKey, value: unknown)
 
 /** Adds what browsers and Node.js both provide beyond the language, as far as it needs no I/O. */
 export function installPlatform(host: Host): void {
-  installWebGlobals(host);
+  for (const [moduleName, names] of Object.entries(WEB_GLOBALS)) {
+    defineLazyGlobals(names, () => host.importWebModule(moduleName).createGlobals(host));
+  }
   Object.assign(globalThis, { self: globalThis, crypto: createCrypto(host), console: createConsole(host) });
   defineBuiltIn(globalThis, "queueMicrotask", (callback: () => void) => {
     if (typeof callback !== "function") throw new TypeError("queueMicrotask() takes a function");
@@ -29,17 +31,18 @@ export function installPlatform(host: Host): void {
   });
 }
 
-function installWebGlobals(host: Host): void {
-  for (const [moduleName, names] of Object.entries(WEB_GLOBALS)) {
-    let created: Record<string, unknown> | undefined;
-    for (const name of names) {
-      Object.defineProperty(globalThis, name, {
-        configurable: true,
-        get: () => (created ??= host.importWebModule(moduleName).createGlobals(host))[name],
-        set: (value) => defineBuiltIn(globalThis, name, value),
-      });
-    }
+/** Defines globals whose first use calls `create`. Returns a function that gives the result of that one call. */
+export function defineLazyGlobals<Created extends object>(names: string[], create: () => Created): () => Created {
+  let created: Created | undefined;
+  const getCreated = () => (created ??= create());
+  for (const name of names) {
+    Object.defineProperty(globalThis, name, {
+      configurable: true,
+      get: () => getCreated()[name as keyof Created],
+      set: (value) => defineBuiltIn(globalThis, name, value),
+    });
   }
+  return getCreated;
 }
 
 function createCrypto(host: Host): object {
@@ -69,7 +72,7 @@ function createCrypto(host: Host): object {
 function createConsole(host: Host): object {
   return createMethodStubs((name) => (...values) => {
     if (name === "assert" && values.splice(0, 1, "Assertion failed")[0]) return;
-    host.log(name, values.map(formatValue).join(" "));
+    host.log(name, values.map(formatWithCause).join(" "));
   });
 }
 
@@ -85,6 +88,12 @@ function createMethodStubs(createMethod: (name: string) => (...values: unknown[]
           : createMethod(name),
     },
   );
+}
+
+/** The error of `fetch` has its reason only in its cause. */
+function formatWithCause(value: unknown): string {
+  const hasCause = value instanceof Error && value.cause !== undefined;
+  return formatValue(value) + (hasCause ? ` (caused by ${formatValue(value.cause)})` : "");
 }
 
 /** Returns text for the log. */

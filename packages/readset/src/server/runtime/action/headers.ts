@@ -10,8 +10,12 @@ function normalizeName(name: unknown): string {
 
 /** The error omits the value, which may be a credential. */
 function normalizeValue(name: string, value: unknown): string {
-  const text = `${value}`.replace(/^[ \t\r\n]+|[ \t\r\n]+$/g, "");
+  // A pattern for the trailing white space would take quadratic time in a run of spaces inside the value.
+  const text = /[^ \t\r\n](?:.*[^ \t\r\n])?/s.exec(`${value}`)?.[0] ?? "";
   if (/[\0\r\n]/.test(text)) throw new TypeError(`the value of the header "${name}" has a line break or a NUL`);
+  if (/[^\0-\xff]/.test(text)) {
+    throw new TypeError(`the value of the header "${name}" has a character above U+00FF; use encodeURIComponent()`);
+  }
   return text;
 }
 
@@ -28,7 +32,9 @@ export class Headers {
 
   append(name: unknown, value: unknown): void {
     const key = normalizeName(name);
-    this.#valuesByName.set(key, [...(this.#valuesByName.get(key) ?? []), normalizeValue(key, value)]);
+    const values = this.#valuesByName.get(key) ?? [];
+    values.push(normalizeValue(key, value));
+    this.#valuesByName.set(key, values);
   }
 
   set(name: unknown, value: unknown): void {
@@ -37,7 +43,8 @@ export class Headers {
   }
 
   get(name: unknown): string | null {
-    return this.#valuesByName.get(normalizeName(name))?.join(", ") ?? null;
+    const key = normalizeName(name);
+    return this.#valuesByName.get(key)?.join(key === "cookie" ? "; " : ", ") ?? null;
   }
 
   getSetCookie(): string[] {

@@ -28,6 +28,12 @@ export interface FetchHead extends RequestHead {
   hasSignal: boolean;
 }
 
+/** With a head, the failure is that of the body. */
+export interface FetchResult {
+  head?: ResponseHead;
+  failure?: { message: string; code?: string };
+}
+
 /** The operations that wait, by name, with their arguments. */
 export interface Operations {
   runQuery: { name: string; args: object };

@@ -4,13 +4,22 @@ import type { ActionCtx, QueryCtx } from "../../context.js";
 import type { HttpAction } from "../../http.js";
 import { refuseExtraArguments, refuseOptions } from "../../options.js";
 import type { Host } from "../host.js";
-import { defineBuiltIn } from "../platform.js";
+import { defineBuiltIn, defineLazyGlobals } from "../platform.js";
 import { createScheduler, getFunctionName } from "../scheduler.js";
 import { tagClasses } from "../web/host.js";
 import { AbortController, AbortSignal } from "./abort.js";
 import { Headers } from "./headers.js";
-import type { ActionHost, Content, Operations, RequestHead, ResponseHead } from "./host.js";
-import { createResponse, findSignal, Request, Response, setHost, takeContent, type RequestInit } from "./messages.js";
+import type { ActionHost, Content, FetchResult, Operations, RequestHead, ResponseHead } from "./host.js";
+import {
+  createFailedStream,
+  createResponse,
+  findSignal,
+  Request,
+  Response,
+  setHost,
+  takeContent,
+  type RequestInit,
+} from "./messages.js";
 import { Timers } from "./timers.js";
 
 interface PendingOperation {
@@ -25,7 +34,13 @@ const pendingOperations = new Map<number, PendingOperation>();
 /** Adds the globals of actions, and returns the context that their handlers receive. */
 export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryCtx): ActionCtx {
   host = Object.setPrototypeOf(actionHost, baseHost);
-  setHost(host);
+  const createGlobals = (moduleName: string): any =>
+    host.importWebModule(`../action/${moduleName}`).createGlobals(host);
+  setHost(
+    host,
+    defineLazyGlobals(["Blob", "File", "FormData", "ReadableStream"], () => createGlobals("bodies")),
+  );
+  defineLazyGlobals(["CustomEvent", "Event", "EventTarget"], () => createGlobals("events"));
   timers = new Timers(host);
   const globals = {
     ...tagClasses({ AbortController, AbortSignal, Headers, Request, Response }),
@@ -39,7 +54,9 @@ export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryC
     performance: { now: host.getElapsedTime },
   };
   for (const [name, value] of Object.entries(globals)) defineBuiltIn(globalThis, name, value);
-  installSubtleCrypto();
+  const getCrypto = defineLazyGlobals(["CryptoKey"], () => createGlobals("subtle"));
+  const unsupported = crypto.subtle;
+  Object.defineProperty(crypto, "subtle", { get: () => Object.setPrototypeOf(getCrypto().subtle, unsupported) });
   const call = async <Name extends keyof Operations>(name: Name, head: Operations[Name]) =>
     (await runOperation(name, head, null))[0];
   return {
@@ -73,15 +90,6 @@ export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryC
       return host.refuse("an action has no ctx.db; use ctx.runQuery and ctx.runMutation");
     },
   } as ActionCtx;
-}
-
-/** Its module is evaluated when a run first uses it. */
-function installSubtleCrypto(): void {
-  const unsupported = crypto.subtle;
-  let created: any;
-  const create = () => (created ??= host.importWebModule("../action/subtle").createGlobals(host));
-  Object.defineProperty(crypto, "subtle", { get: () => Object.setPrototypeOf(create().subtle, unsupported) });
-  Object.defineProperty(globalThis, "CryptoKey", { get: () => create().CryptoKey, configurable: true });
 }
 
 function runOperation<Name extends keyof Operations>(
@@ -123,9 +131,13 @@ async function fetch(input: unknown, init?: RequestInit): Promise<Response> {
   const { method, url, redirect } = request;
   const signal = findSignal(request);
   const head = { method, url, redirect, headers: [...request.headers], hasSignal: signal !== undefined };
-  const [responseHead, content] = await runOperation("fetch", head, takeContent(request), signal);
-  if (typeof responseHead !== "string") return createResponse(responseHead, content);
-  throw new TypeError(`fetch failed: ${responseHead}`);
+  const sent = takeContent(request);
+  const [result, content] = await runOperation("fetch", head, sent instanceof Promise ? await sent : sent, signal);
+  const { head: responseHead, failure } = result as FetchResult;
+  // Libraries recognize these two messages of Node.js.
+  const options = failure && { cause: Object.assign(new Error(), failure) };
+  if (!responseHead) throw new TypeError("fetch failed", options);
+  return createResponse(responseHead, failure ? createFailedStream(new TypeError("terminated", options)) : content);
 }
 
 /** Calls the handler of a route. */
@@ -139,5 +151,5 @@ export async function serveRequest(
   const response: unknown = await handler(ctx, new Request(url, { ...head, body: hasBody ? content : null }) as never);
   if (!(response instanceof Response)) throw new TypeError("an HTTP action must return a Response");
   const { status, statusText } = response;
-  return [{ status, statusText, headers: [...response.headers] }, takeContent(response)];
+  return [{ status, statusText, headers: [...response.headers] }, await takeContent(response)];
 }

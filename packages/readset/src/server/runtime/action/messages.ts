@@ -1,56 +1,113 @@
-// Request and Response. A body is held whole, and never as a stream.
+// Request and Response. A body becomes a stream only if the app passes or asks for one.
 
 import { AbortSignal } from "./abort.js";
+import type { createGlobals } from "./bodies.js";
 import { Headers, type HeadersInit } from "./headers.js";
 import { copyBytes, type ActionHost, type Content, type ResponseHead } from "./host.js";
+import type { ReadableStream } from "./stream.js";
+
+type BodySource = Content | ReadableStream;
 
 let host: ActionHost;
+let loadBodies: () => ReturnType<typeof createGlobals>;
 
-/** Must precede all other uses of this module. */
-export function setHost(actionHost: ActionHost): void {
+/** Must precede all other uses of this module. `getBodies` returns the result of bodies.ts. */
+export function setHost(actionHost: ActionHost, getBodies: typeof loadBodies): void {
   host = actionHost;
+  loadBodies = getBodies;
 }
 
-/** Returns the content of a message, and marks its body as used. */
-export let takeContent: (message: Body) => Content;
-let peekContent: (message: Body) => Content;
+function isStream(source: BodySource): source is ReadableStream {
+  return source !== null && typeof source !== "string" && !(source instanceof ArrayBuffer);
+}
+
+export function createFailedStream(error: Error): ReadableStream {
+  return new (loadBodies().ReadableStream)({ start: (controller: any) => controller.error(error) });
+}
+
+function checkUnread(stream: ReadableStream): void {
+  if (stream.locked || loadBodies().isDisturbed(stream)) throw new TypeError("the body has already been read");
+}
+
+/** Converts the option `body`. The type is empty if the body implies none. */
+function extractBody(body: any): [source: BodySource, contentType: string] {
+  if (body === undefined || body === null) return [null, ""];
+  const bytes = copyBytes(body);
+  if (bytes) return [bytes, ""];
+  // The tag also identifies the classes of polyfills.
+  switch (Object.prototype.toString.call(body).slice("[object ".length, -1)) {
+    case "URLSearchParams":
+      return [`${body}`, "application/x-www-form-urlencoded;charset=UTF-8"];
+    case "Blob":
+    case "File":
+      return [extractBody(body.stream())[0], body.type];
+    case "FormData":
+      return host.refuse("FormData is not supported as a body; for a URL-encoded form, use URLSearchParams");
+  }
+  if (!body[Symbol.asyncIterator]) return [`${body}`, "text/plain;charset=UTF-8"];
+  const streamClass = loadBodies().ReadableStream;
+  const stream = body instanceof streamClass ? body : streamClass.from(body);
+  checkUnread(stream);
+  return [stream, ""];
+}
+
+/** Returns the content of a message, and marks its body as used. Only for a stream is the result a promise. */
+export function takeContent(message: Body): Content | Promise<Content> {
+  const source = takeSource(message);
+  return isStream(source) ? loadBodies().readStream(source) : source;
+}
+
+let takeSource: (message: Body) => BodySource;
+let copySource: (message: Body) => BodySource;
+let hasBody: (message: Body) => boolean;
 
 abstract class Body {
   readonly headers: Headers;
-  readonly #content: Content;
+  #source: BodySource;
   #isUsed = false;
 
   static {
-    peekContent = (message) => {
-      if (message.#isUsed) throw new TypeError("the body has already been read");
-      return message.#content;
+    hasBody = (message) => message.#source !== null;
+    takeSource = (message) => {
+      message.#checkUnused();
+      message.#isUsed = hasBody(message);
+      return message.#source;
     };
-    takeContent = (message) => {
-      const content = peekContent(message);
-      message.#isUsed = content !== null;
-      return content;
+    copySource = (message) => {
+      message.#checkUnused();
+      if (!isStream(message.#source)) return message.#source;
+      const [own, copy] = message.#source.tee();
+      message.#source = own;
+      return copy;
     };
   }
 
   constructor(body: unknown, headers: HeadersInit | undefined) {
     this.headers = new Headers(headers);
-    this.#content = body === undefined || body === null ? null : (copyBytes(body) ?? `${body}`);
-    if (typeof this.#content !== "string" || this.headers.has("content-type")) return;
-    const isForm = Object.prototype.toString.call(body) === "[object URLSearchParams]";
-    this.headers.set("content-type", `${isForm ? "application/x-www-form-urlencoded" : "text/plain"};charset=UTF-8`);
+    const [source, contentType] = extractBody(body);
+    this.#source = source;
+    if (contentType && !this.headers.has("content-type")) this.headers.set("content-type", contentType);
   }
 
-  get body(): null {
-    if (this.#content === null) return null;
-    return host.refuse("the stream of a body is not supported; use text(), json(), bytes() or arrayBuffer()");
+  #checkUnused(): void {
+    if (this.#isUsed) throw new TypeError("the body has already been read");
+    if (isStream(this.#source)) checkUnread(this.#source);
+  }
+
+  get body(): ReadableStream | null {
+    if (this.#source === null || isStream(this.#source)) return this.#source;
+    const bytes = typeof this.#source === "string" ? host.encodeUtf8(this.#source) : this.#source.slice(0);
+    this.#source = loadBodies().createStream(new Uint8Array(bytes));
+    if (this.#isUsed) this.#source.getReader();
+    return this.#source;
   }
 
   get bodyUsed(): boolean {
-    return this.#isUsed;
+    return this.#isUsed || (isStream(this.#source) && loadBodies().isDisturbed(this.#source));
   }
 
   async arrayBuffer(): Promise<ArrayBuffer> {
-    const content = takeContent(this) ?? "";
+    const content = (await takeContent(this)) ?? "";
     return typeof content === "string" ? host.encodeUtf8(content) : content.slice(0);
   }
 
@@ -59,7 +116,7 @@ abstract class Body {
   }
 
   async text(): Promise<string> {
-    const content = takeContent(this) ?? "";
+    const content = (await takeContent(this)) ?? "";
     const text = typeof content === "string" ? content : host.decodeUtf8(content, true)[0];
     return text.startsWith("\uFEFF") ? text.slice(1) : text;
   }
@@ -68,8 +125,9 @@ abstract class Body {
     return JSON.parse(await this.text());
   }
 
-  blob(): never {
-    return host.refuse("blob() is not supported; use arrayBuffer()");
+  async blob(): Promise<object> {
+    const type = (this.headers.get("content-type") ?? "").replaceAll("; ", ";");
+    return new (loadBodies().Blob)([await this.arrayBuffer()], { type });
   }
 
   formData(): never {
@@ -101,7 +159,7 @@ export class Request extends Body {
 
   constructor(input: unknown, init?: RequestInit | null) {
     const source = input instanceof Request ? input : undefined;
-    super(init?.body ?? (source && takeContent(source)), init?.headers ?? source?.headers);
+    super(init?.body ?? (source && takeSource(source)), init?.headers ?? source?.headers);
     const url = source?.url ?? host.parseUrl(`${input}`, undefined)?.href;
     if (url === undefined) throw new TypeError(`"${input}" is not an absolute URL`);
     const method = `${init?.method ?? source?.method ?? "GET"}`;
@@ -112,7 +170,8 @@ export class Request extends Body {
     if (!["follow", "error", "manual"].includes(this.redirect)) {
       throw new TypeError(`redirect must be "follow", "error" or "manual", got "${this.redirect}"`);
     }
-    if ((this.method === "GET" || this.method === "HEAD") && peekContent(this) !== null) {
+    if (/^(connect|trace|track)$/i.test(method)) throw new TypeError(`a request cannot have the method ${method}`);
+    if ((this.method === "GET" || this.method === "HEAD") && hasBody(this)) {
       throw new TypeError(`a ${this.method} request cannot have a body`);
     }
     if (init?.integrity) host.refuse('fetch() does not support the option "integrity"');
@@ -123,7 +182,7 @@ export class Request extends Body {
   }
 
   clone(): Request {
-    return new Request(this, { body: peekContent(this) });
+    return new Request(this, { body: copySource(this) });
   }
 }
 
@@ -149,7 +208,7 @@ export class Response extends Body {
     if (!(this.status >= 200 && this.status <= 599)) {
       throw new RangeError(`the status must be from 200 to 599, got ${init?.status}`);
     }
-    if (STATUSES_WITHOUT_BODY.includes(this.status) && peekContent(this) !== null) {
+    if (STATUSES_WITHOUT_BODY.includes(this.status) && hasBody(this)) {
       throw new TypeError(`a response with the status ${this.status} cannot have a body`);
     }
   }
@@ -172,12 +231,12 @@ export class Response extends Body {
   }
 
   clone(): Response {
-    return createResponse({ ...this, headers: [...this.headers] }, peekContent(this));
+    return createResponse({ ...this, headers: [...this.headers] }, copySource(this));
   }
 }
 
 /** Returns a response that was received, and so may have any status. */
-export function createResponse({ headers, ...head }: ResponseHead, content: Content): Response {
+export function createResponse({ headers, ...head }: ResponseHead, content: BodySource): Response {
   const response = new Response(STATUSES_WITHOUT_BODY.includes(head.status) ? null : content, { headers });
   return Object.assign(response, { type: "basic" }, head);
 }
