@@ -134,8 +134,8 @@ func runBundler(root string, entryPoints []esbuild.EntryPoint, keepsNames bool, 
 		SourcesContent:      esbuild.SourcesContentExclude,
 		LegalComments:       esbuild.LegalCommentsNone,
 		KeepNames:           keepsNames,
-		// See runtime/web/environment.ts. Libraries read NODE_ENV in top-level code, so it keeps the bundler's default.
-		Define: map[string]string{"process.env": "readsetVariables", "process.env.NODE_ENV": `"development"`},
+		// See runtime/web/environment.ts. Libraries read NODE_ENV in top-level code, so it is a constant.
+		Define: map[string]string{"process.env": "readsetVariables", "process.env.NODE_ENV": `"production"`},
 		// With the second message, the bundler replaces a reference to a class by a throw, even in a closure that runs later.
 		LogOverride: map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError, "class-name-will-throw": esbuild.LogLevelError},
 		Plugins:     append(plugins, esbuild.Plugin{Name: libraryName, Setup: serveLibrary}),
