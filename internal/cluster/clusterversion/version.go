@@ -50,6 +50,8 @@ const (
 	CallerKinds
 	// SweptSizes records in each bucket whether a measurement has followed its last sweep.
 	SweptSizes
+	// ActionRecords gives a recurring action two records for its runs, and stores a hash of the arguments with an idempotency key.
+	ActionRecords
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

@@ -25,7 +25,7 @@ import (
 // maxDepth limits the nesting of actions that call actions.
 const maxDepth = 8
 
-// callRetries repeats a query or a mutation through a failover, as a client does.
+// callRetries repeats a call of an action through a failover, as a client does.
 var callRetries = retry.Policy{Timeout: time.Minute, IsTransient: func(err error) bool { return function.ToError(err).Code.IsRetryable() }}
 
 // runHost implements function.ActionHost.
@@ -35,6 +35,22 @@ type runHost struct {
 	ctx         context.Context
 	request     Request
 	hasComputed bool // only the goroutine of the run uses it
+}
+
+// retryCall repeats attempt by callRetries, and returns the error of the last attempt, or nil.
+func (h *runHost) retryCall(attempt func() error) (lastFailure *function.Error) {
+	if err := context.Cause(h.ctx); err != nil {
+		return function.ToError(err)
+	}
+	_ = callRetries.Run(h.ctx, func() error { // lastFailure is its error without the wrapping
+		lastFailure = nil
+		err := attempt()
+		if err != nil {
+			lastFailure = function.ToError(err)
+		}
+		return err
+	})
+	return lastFailure
 }
 
 // call makes attempts until one has a value or a thrown error.
@@ -48,12 +64,9 @@ func (h *runHost) call(name string, arguments []byte, attempt func(arguments []b
 	if len(arguments) == 0 {
 		arguments = []byte("{}")
 	}
-	var thrown, lastFailure *function.Error
-	_ = callRetries.Run(h.ctx, func() (err error) { // lastFailure is its error without the wrapping
+	var thrown *function.Error
+	lastFailure := h.retryCall(func() (err error) {
 		value, thrown, err = attempt(arguments)
-		if lastFailure = nil; err != nil {
-			lastFailure = function.ToError(err)
-		}
 		return err
 	})
 	if lastFailure != nil && lastFailure.Code == errorcode.InvalidArguments { // the message may quote a value that the caller must not see
@@ -122,48 +135,44 @@ func (h *runHost) RunAction(name string, arguments []byte) ([]byte, error) {
 	})
 }
 
-func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, err error) {
-	err = h.transact(func(session *table.Session, program function.Program) (err error) {
-		id, err := session.Schedule(program, name, arguments, dueTime)
-		jobID = cmp.Or(id, jobID)
-		return err
+func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, _ error) {
+	return changeJobs(h, func(session *table.Session, program function.Program) (string, error) {
+		return session.Schedule(program, name, arguments, dueTime)
 	})
-	return jobID, err
 }
 
-func (h *runHost) Cancel(jobID string) (hasExisted bool, err error) {
-	err = h.transact(func(session *table.Session, _ function.Program) error {
-		exists, err := session.Cancel(jobID)
-		hasExisted = exists
-		return err
-	})
-	return hasExisted, err
+func (h *runHost) Cancel(jobID string) (hasExisted bool, _ error) {
+	return changeJobs(h, func(session *table.Session, _ function.Program) (bool, error) { return session.Cancel(jobID) })
 }
 
-// transact commits what change writes. Every run has the same clock and seed, and so draws the same id.
-func (h *runHost) transact(change func(*table.Session, function.Program) error) error {
-	if err := context.Cause(h.ctx); err != nil {
-		return function.ToError(err)
-	}
+// changeJobs commits what change writes, at most once, and returns the result of the run of change that has committed.
+func changeJobs[Result any](h *runHost, change func(*table.Session, function.Program) (Result, error)) (result Result, _ error) {
 	call := function.Call{WallClock: h.GetTime()}
 	rand.Read(call.Seed[:])
-	_, err := h.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (result Result, _ []kv.Pair, _ error) {
 		program, err := h.Catalog.GetProgram(at)
 		if err != nil {
-			return nil, err
+			return result, nil, err
 		}
 		call.Snapshot = snapshot
 		session := table.Open(&call, function.Mutation)
-		changeErr := change(session, program)
+		result, changeErr := change(session, program)
 		outcome, err := session.Finish(nil, nil)
-		return outcome.Writes, cmp.Or(err, changeErr)
+		return result, outcome.Writes, cmp.Or(err, changeErr)
 	})
-	if errors.Is(err, kv.ErrOutcomeUnknown) {
-		return function.NewError(errorcode.OutcomeUnknown, "the job may have been scheduled or canceled")
-	} else if err != nil {
-		return function.ToStorageError(err)
+	failure := h.retryCall(func() (err error) {
+		result, err = transaction.Commit(storageTimeout)
+		if errors.Is(err, kv.ErrOutcomeUnknown) {
+			return function.NewError(errorcode.OutcomeUnknown, "the job may have been scheduled or canceled")
+		} else if err != nil {
+			return function.ToStorageError(err)
+		}
+		return nil
+	})
+	if failure != nil {
+		return result, failure
 	}
-	return nil
+	return result, nil
 }
 
 func (h *runHost) GetTime() time.Time { return h.Runner.GetTime() }

@@ -3,6 +3,7 @@ package action_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/jobstore"
@@ -184,5 +186,105 @@ func TestRunsOfARecurringActionHaveTheirOwnIDsAndDoNotOverlap(t *testing.T) {
 	first.status <- http.StatusInternalServerError
 	second := mock.receive()
 	require.NotEqual(t, first.key, second.key)
-	require.Len(t, f.listJobs(), 2, "the next run replaces a failed run")
+	require.Len(t, f.listJobs(), 3, "the failed run is kept")
+}
+
+// deployPoller deploys an action that requests url every second, with the arguments {tag}.
+func (f *fixture) deployPoller(url, retryPolicy, tag string) {
+	require.NoError(f, f.deployModule("app", fmt.Sprintf(`
+		export const poll = action({ args: { tag: v.string() }, retry: %s, handler: async (ctx, { tag }) => {
+			if (!(await fetch(%q, { method: "POST", body: tag, headers: { "Idempotency-Key": ctx.jobId } })).ok) throw new Error("failed");
+		}});
+		export const crons = cronJobs();
+		crons.interval("poll", { seconds: 1 }, "app:poll", { tag: %q });`, retryPolicy, url, tag)))
+}
+
+// waitForOccurrence returns once a server has passed the next occurrence of the only recurring job.
+func (f *fixture) waitForOccurrence() {
+	dueTime := f.listJobs()[0].DueTime
+	f.waitUntil(func() bool { return f.listJobs()[0].DueTime.After(dueTime) })
+}
+
+func TestOldestFailedRunOfARecurringActionGetsAllItsAttemptsAndIsKept(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	config.JobLeaseDuration = time.Hour
+	f, mock := startServer(t, config), startMockService(t)
+	f.deployPoller(mock.url, "{ maxAttempts: 2, initialBackoffMs: 1500 }", "a")
+	first := mock.receive()
+	first.status <- http.StatusBadGateway
+	request := mock.receive()
+	for laterCount := 0; request.key != first.key; laterCount++ {
+		require.Less(t, laterCount, 30, "the first run is not retried")
+		request.status <- http.StatusBadGateway
+		request = mock.receive()
+	}
+	request.status <- http.StatusBadGateway
+	for range 2 {
+		mock.receive().status <- http.StatusBadGateway
+	}
+	mock.receive()
+	require.Len(t, f.listJobs(), 3)
+	f.waitForMetric("readset_scheduled_mutations_failed 1")
+}
+
+func TestRunOfARecurringActionExcludesRetriesAndRunsWithOtherArguments(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	config.JobLeaseDuration = time.Hour
+	f, mock := startServer(t, config), startMockService(t)
+	f.deployPoller(mock.url, "{ maxAttempts: 1 }", "a")
+	failed := mock.receive()
+	failed.status <- http.StatusBadGateway
+	running := mock.receive()
+	failedID, _, _ := strings.Cut(failed.key, "-")
+	f.sendAsAdmin(http.MethodPost, job.RetryPath, fmt.Sprintf("[%q]", failedID))
+	f.deployPoller(mock.url, "{ maxAttempts: 1 }", "b")
+	f.waitForOccurrence()
+	f.waitForOccurrence()
+	require.Empty(t, mock.requests)
+	running.status <- http.StatusOK
+	for request := mock.receive(); request.key != failed.key; request = mock.receive() {
+		require.Equal(t, "b", request.body)
+		request.status <- http.StatusOK
+	}
+}
+
+// interceptingStore calls beforeCommit, if that is set, with each transaction that the transactor starts.
+type interceptingStore struct {
+	kv.Store
+	beforeCommit atomic.Pointer[func(*kv.Transaction)]
+}
+
+func (s *interceptingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	if intercept := s.beforeCommit.Load(); intercept != nil {
+		(*intercept)(transaction)
+	}
+	s.Store.StartCommit(transaction, timeout, done)
+}
+
+func TestOccurrenceWhoseLeaseDidNotCommitDoesNotRun(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	rows := config.Store.(*kvtest.Store)
+	store := &interceptingStore{Store: rows}
+	config.Store, config.JobLeaseDuration = store, time.Hour
+	rival := jobstore.Job{Function: "app:poll", Name: "poll", Arguments: []byte(`{"tag":"a"}`), State: jobstore.Running, DueTime: time.Now().Add(time.Hour)}
+	rival.ID = rival.GetRunID()
+	store.beforeCommit.Store(new(func(transaction *kv.Transaction) {
+		for _, write := range transaction.Writes {
+			if !jobstore.RecordSpan.Contains(write.Key) || jobstore.RecurringSpan.Contains(write.Key) {
+				continue
+			}
+			store.beforeCommit.Store(nil)
+			rows.Write(jobstore.ListWrites(nil, &rival)...) // another server leases a run first
+		}
+	}))
+	f, mock := startServer(t, config), startMockService(t)
+	f.deployPoller(mock.url, "{}", "a")
+	f.waitUntil(func() bool { return store.beforeCommit.Load() == nil })
+	f.waitForOccurrence()
+	f.waitForOccurrence()
+	require.Empty(t, mock.requests)
+	f.waitForMetric("readset_actions_running 0")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -87,14 +88,9 @@ func (s *Service) serveImport(request admin.Request) (any, error) {
 		return nil, function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
 	defer s.Transactor.Throttle.Acquire()()
-	var result ImportResult
-	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		attemptResult, writes, err := s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
-		if err == nil || errors.Is(err, errNoCommit) { // or else an earlier attempt may still prove to have committed
-			result = attemptResult
-		}
-		return writes, err
-	})
+	result, err := mutation.NewCall(s.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (ImportResult, []kv.Pair, error) {
+		return s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
+	}).Commit(storageTimeout)
 	if err != nil && !errors.Is(err, errNoCommit) {
 		return nil, err
 	}

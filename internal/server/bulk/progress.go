@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/keyspace"
+	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -139,19 +140,21 @@ func (s *Service) serveStart(request admin.Request) (any, error) {
 	if err := decodeRequest(request.Body, &parameters); err != nil {
 		return nil, err
 	}
-	var result StartResult
-	var discardedPrefix []byte
+	type startOutcome struct {
+		StartResult
+		discardedPrefix []byte
+	}
 	created := parameters.Run
-	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	result, err := mutation.NewCall(s.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (result startOutcome, writes []kv.Pair, _ error) {
 		key, target, err := s.locateRun(&created, at)
 		if err != nil {
-			return nil, err
+			return result, nil, err
 		}
 		run, runErr := loadRecord[Run](snapshot, key)
 		fileKeyTime, fileErr := loadRecord[time.Time](snapshot, parameters.File.getKey(target))
 		epoch, err := loadRecord[uint64](snapshot, getEpochKey(target))
 		if err = cmp.Or(runErr, fileErr, err); err != nil {
-			return nil, err
+			return result, nil, err
 		}
 		if fileKeyTime.IsZero() {
 			fileKeyTime = parameters.File.ModificationTime
@@ -162,15 +165,15 @@ func (s *Service) serveStart(request admin.Request) (any, error) {
 		if run.StartTimestamp == 0 || run.StartTimestamp == parameters.DiscardedTimestamp {
 			run = created
 		}
-		if result = (StartResult{run, epoch, fileKeyTime}); parameters.IsDryRun {
-			return nil, errNoCommit
+		result.StartResult = StartResult{run, epoch, fileKeyTime}
+		if parameters.IsDryRun {
+			return result, nil, errNoCommit
 		}
-		var writes []kv.Pair
 		isResumed := !run.IsFinished || run.KeyTime.Equal(created.KeyTime)
 		if target.HasGeneratedKey && isResumed && !run.KeyTime.Equal(fileKeyTime) {
 			encoded, err := json.Marshal(run.KeyTime)
 			if err != nil {
-				return nil, err
+				return result, nil, err
 			}
 			writes = append(writes, kv.Pair{Key: parameters.File.getKey(target), Value: encoded})
 		}
@@ -179,17 +182,17 @@ func (s *Service) serveStart(request admin.Request) (any, error) {
 			writes = append(writes, kv.Pair{Key: getEpochKey(target), Value: strconv.AppendUint(nil, epoch, 10)})
 		}
 		result.Run.Epoch, result.TableEpoch = epoch, epoch
-		discardedPrefix = (&Run{StartTimestamp: parameters.DiscardedTimestamp}).getBatchPrefix(key)
+		result.discardedPrefix = (&Run{StartTimestamp: parameters.DiscardedTimestamp}).getBatchPrefix(key)
 		encoded, err := json.Marshal(result.Run)
-		return append(writes, kv.Pair{Key: key, Value: encoded}), err
-	})
+		return result, append(writes, kv.Pair{Key: key, Value: encoded}), err
+	}).Commit(storageTimeout)
 	if err == nil && parameters.DiscardedTimestamp != 0 {
-		err = s.deletePrefix(discardedPrefix)
+		err = s.deletePrefix(result.discardedPrefix)
 	}
 	if err != nil && !errors.Is(err, errNoCommit) {
 		return nil, err
 	}
-	return result, nil
+	return result.StartResult, nil
 }
 
 // serveFinish sets IsFinished in the runs of one command, and deletes their batch records.
@@ -198,28 +201,28 @@ func (s *Service) serveFinish(request admin.Request) (any, error) {
 	if err := decodeRequest(request.Body, &runs); err != nil {
 		return nil, err
 	}
-	batchPrefixes := make([][]byte, len(runs))
-	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {
-		for index, run := range runs {
+	batchPrefixes, err := mutation.NewCall(s.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (batchPrefixes [][]byte, writes []kv.Pair, _ error) {
+		for _, run := range runs {
 			key, _, err := s.locateRun(&run, at)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			stored, err := loadRecord[Run](snapshot, key)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			if batchPrefixes[index] = run.getBatchPrefix(key); stored.StartTimestamp == run.StartTimestamp {
+			batchPrefixes = append(batchPrefixes, run.getBatchPrefix(key))
+			if stored.StartTimestamp == run.StartTimestamp {
 				stored.IsFinished = true
 				encoded, err := json.Marshal(stored)
 				if err != nil {
-					return nil, err
+					return nil, nil, err
 				}
 				writes = append(writes, kv.Pair{Key: key, Value: encoded})
 			}
 		}
-		return writes, nil
-	})
+		return batchPrefixes, writes, nil
+	}).Commit(storageTimeout)
 	for index := 0; err == nil && index < len(runs); index++ {
 		err = s.deletePrefix(batchPrefixes[index])
 	}

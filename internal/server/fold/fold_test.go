@@ -96,6 +96,19 @@ func TestFoldersKeepTotalsExactAndLeaveFewKeys(t *testing.T) {
 	})
 }
 
+func TestFoldsWithUnknownOutcomesKeepTotalsExact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &kvtest.UncertainStore{Store: kvtest.NewStore(host.NewSystem())}
+		node, kind := startFolders(t, store)
+		for batchIndex := 1; batchIndex < 10; batchIndex++ {
+			putRows(t, node, batchIndex)
+		}
+		time.Sleep(5 * time.Second)
+		requireCounts(t, node, 10)
+		require.Less(t, len(readPairs(t, store, kind.GetDeltaSpan(0))), fold.MinDeltaCount)
+	})
+}
+
 func TestReadsLeaveTheGenerationOfManyFoldedDeltas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore(host.NewSystem())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
@@ -43,34 +44,45 @@ type attempt struct {
 	schedule        recurrence.Schedule // of job, if it is recurring
 	usedRecurrences *recurrences        // in which schedule was looked up
 	clock           boundedClock        // as of the snapshot of job
-	lease           *lease              // of an action; it is valid only once the transaction has committed
-	postponed       *jobstore.Job       // likewise; see postponeJob
+	reservation     *action.Reservation // for an action, from the first run that has leased it, since any run may be the one that commits
+	lease           *lease              // of the run that has committed, or nil
+}
+
+// jobChange is what one run of an attempt's transaction does to its job. It is zero if that run only dequeues the job.
+type jobChange struct {
+	lease *lease
+	// failed is the job after a failure of a function of the kind failedKind.
+	failed     *jobstore.Job
+	failedKind function.Kind
+	isDelayed  bool // for another run of its recurring action
 }
 
 // run returns an error with outcomeRetried.
 func (a *attempt) run(ctx context.Context) (outcome, error) {
 	rand.Read(a.seed[:])
-	result, err := outcomeCommitted, a.commitJob(ctx)
+	change, err := a.commitJob(ctx)
 	for count := 0; count < maxRecurrenceUpdateCount && errors.Is(err, errRecurrencesOutdated); count++ {
 		_ = a.updateRecurrences(a.usedRecurrences) // its error may concern only another job, and maintainRecurrences logs it
 		if a.recurrences.Load() == a.usedRecurrences {
 			break
 		}
-		err = a.commitJob(ctx)
-	}
-	if err != nil {
-		a.dropLease()
-	} else if a.lease != nil {
-		result = outcomeLeased
-	} else if a.postponed != nil {
-		result = a.logFailure(function.Action, a.postponed)
+		change, err = a.commitJob(ctx)
 	}
 	if failure := findFailure(err); failure != nil {
-		result, err = a.commitFailure(failure)
+		change, err = a.commitFailure(failure)
 	}
+	if err == nil && change.lease != nil {
+		a.lease = change.lease
+		return outcomeLeased, nil
+	}
+	a.reservation.Release()
 	switch {
+	case err == nil && change.failed != nil:
+		return a.logFailure(change.failedKind, change.failed), nil
+	case err == nil && change.isDelayed:
+		return outcomeRescheduled, nil
 	case err == nil:
-		return result, nil
+		return outcomeCommitted, nil
 	case errors.Is(err, errJobGone):
 		return outcomeLost, nil
 	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.As(err, new(noCapacityError)):
@@ -80,15 +92,16 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 }
 
 // transact holds a slot while body runs, and for at most slotIdleTimeout afterwards.
-func (a *attempt) transact(timeout time.Duration, body mutation.Body) error {
-	_, err := a.Transactor.TryTransact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobChange]) (jobChange, error) {
+	call := mutation.NewCall(a.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (jobChange, []kv.Pair, error) {
 		if !a.stopSlotTimer() {
 			a.slots <- struct{}{}
 		}
 		defer func() { a.slotTimer = time.AfterFunc(slotIdleTimeout, func() { <-a.slots }) }()
 		return body(snapshot, at)
 	})
-	return err
+	call.FailsIfBlocked = true
+	return call.Commit(timeout)
 }
 
 // stopSlotTimer reports whether the attempt still holds a slot.
@@ -106,16 +119,16 @@ func findFailure(err error) *function.Error {
 }
 
 // commitJob tries again with a longer timeout if the function, with its waits for a CPU, used it up.
-func (a *attempt) commitJob(ctx context.Context) error {
+func (a *attempt) commitJob(ctx context.Context) (jobChange, error) {
 	for timeout := storageTimeout; ; {
 		lifetime, cancel := context.WithTimeout(ctx, timeout)
 		compute := &computation{Runner: a.Runner, ctx: lifetime}
-		err := a.transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		change, err := a.transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) (jobChange, []kv.Pair, error) {
 			return a.runFunction(compute, snapshot, at)
 		})
 		cancel()
 		if err == nil || findFailure(err) != nil || compute.busyTime < timeout/2 || ctx.Err() != nil {
-			return err
+			return change, err
 		}
 		timeout = storageTimeout + 2*compute.busyTime
 	}
@@ -129,7 +142,7 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	if job == nil {
 		return errJobGone
 	}
-	a.job, a.postponed = job, nil
+	a.job = job
 	if getTimeUntilDue(a.key, at) > 0 {
 		return errClockAhead
 	}
@@ -146,41 +159,40 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	return err
 }
 
-func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, at kv.Stamp) (change jobChange, _ []kv.Pair, _ error) {
 	if err := a.loadJob(snapshot, at); err != nil {
-		return nil, err
+		return change, nil, err
 	}
 	program, err := a.Catalog.GetProgram(at)
 	if err != nil {
-		return nil, err
+		return change, nil, err
 	}
 	// A deploy since the job was scheduled may have changed the function or its arguments.
 	callee, err := program.FindFunction(a.job.Function)
 	if err != nil {
-		return nil, err
+		return change, nil, err
 	}
 	if kind := callee.Kind(); !kind.Has(function.Schedulable) {
-		return nil, function.NewError(errorcode.InvalidRequest, "function %q is %s, not a mutation or an action", a.job.Function, kind.Describe())
+		return change, nil, function.NewError(errorcode.InvalidRequest, "function %q is %s, not a mutation or an action", a.job.Function, kind.Describe())
 	}
 	call := function.Call{Snapshot: snapshot, Seed: a.seed}
 	if call.Arguments, err = canonicalizeJobArguments(callee, a.job); err != nil {
-		return nil, err
+		return change, nil, err
 	}
 	if callee.Kind().Has(function.Effects) {
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
-	a.dropLease() // a deploy has changed the kind
 	call.Origin = function.Origin{Logger: a.Logger, Function: a.job.Function, RequestID: a.job.ID}
 	result, err := compute.runFunction(a.job.Function, callee, &call)
 	if err != nil {
-		return nil, err
+		return change, nil, err
 	}
 	if result.Thrown != nil {
-		return nil, result.Thrown
+		return change, nil, result.Thrown
 	}
 	dequeue := a.listDequeueWrites()
 	// The job may have canceled itself, and a transaction writes each key once.
-	return append(slices.DeleteFunc(result.Writes, func(write kv.Pair) bool { return jobstore.ContainsKey(dequeue, write.Key) }), dequeue...), nil
+	return change, append(slices.DeleteFunc(result.Writes, func(write kv.Pair) bool { return jobstore.ContainsKey(dequeue, write.Key) }), dequeue...), nil
 }
 
 func canonicalizeJobArguments(callee function.Function, job *jobstore.Job) ([]byte, error) {
@@ -210,15 +222,16 @@ func (a *attempt) getTime() time.Time {
 }
 
 // commitFailure moves the job off its key, so an attempt counts once however many servers made it.
-func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
-	var failed jobstore.Job
-	err := a.transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+func (a *attempt) commitFailure(failure *function.Error) (jobChange, error) {
+	return a.transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (jobChange, []kv.Pair, error) {
+		var failed jobstore.Job
+		change := jobChange{failed: &failed, failedKind: function.Mutation}
 		if err := a.loadJob(snapshot, at); err != nil {
-			return nil, err
+			return change, nil, err
 		}
 		if a.job.State != jobstore.Recurring {
 			failed = a.applyFailure(*a.job, failure)
-			return jobstore.ListWrites(a.job, &failed), nil
+			return change, jobstore.ListWrites(a.job, &failed), nil
 		}
 		// The run continues as a job of its own. An earlier run that has not committed stands for both.
 		earlier, err := jobstore.Load(snapshot.Get, a.job.GetRunID())
@@ -230,12 +243,8 @@ func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
 			failed = *earlier
 			failed.Failure, failed.FailureTime = failure, time.Now()
 		}
-		return append(jobstore.ListWrites(earlier, &failed), a.listDequeueWrites()...), err
+		return change, append(jobstore.ListWrites(earlier, &failed), a.listDequeueWrites()...), err
 	})
-	if err != nil {
-		return outcomeRetried, err
-	}
-	return a.logFailure(function.Mutation, &failed), nil
 }
 
 // logFailure returns the outcome of the attempt that has made a job of the kind failed or retrying.

@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/server/action"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/server/mutation"
 )
 
 // An action cannot run inside the transaction that dequeues it. That transaction instead leases the job: it moves the job to
@@ -47,42 +48,46 @@ type lease struct {
 	at          kv.Stamp
 }
 
-// listLeaseWrites sets a.lease, unless the action is recurring and its previous run is still in progress, or it sets a.postponed.
-func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+// listLeaseWrites leases the job, unless another run of its recurring action is in progress, or its lease has expired repeatedly.
+func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, snapshot function.Snapshot, at kv.Stamp) (change jobChange, writes []kv.Pair, _ error) {
 	arePaused, err := a.areActionsPaused(at)
 	if arePaused {
-		return nil, cmp.Or[error](err, noCapacityError{a.job.Function})
+		return change, nil, cmp.Or[error](err, noCapacityError{a.job.Function})
 	}
-	previous, leased, writes := a.job, *a.job, []kv.Pair(nil)
-	if a.job.State == jobstore.Recurring {
-		if previous, err = jobstore.LoadRecord(snapshot.Get, a.job.GetRunID()); err != nil {
-			return nil, err
-		}
+	runs, err := loadRuns(snapshot, a.job)
+	if err != nil {
+		return change, nil, err
+	}
+	previous, leased := a.job, *a.job
+	switch {
+	case a.job.State == jobstore.Recurring:
 		writes = a.listDequeueWrites()
-		if previous != nil && previous.State == jobstore.Running {
-			return writes, nil
+		if runs.isAnyRunning() {
+			return change, writes, nil
 		}
-		leased = jobstore.Job{
-			ID: a.job.GetRunID(), Function: a.job.Function, Arguments: a.job.Arguments, HasExactArguments: true, Name: a.job.Name, OccurrenceTime: a.job.DueTime,
+		id := runs.chooseID(a.Store.GetClusterVersion())
+		previous, leased = runs.byID[id], jobstore.Job{
+			ID: id, Function: a.job.Function, Arguments: a.job.Arguments, HasExactArguments: true, Name: a.job.Name, OccurrenceTime: a.job.DueTime,
 		}
+	case a.job.State != jobstore.Running && runs.isAnyRunning():
+		leased.DueTime = a.getTime().Add(runCheckInterval)
+		return jobChange{isDelayed: true}, jobstore.ListWrites(previous, &leased), nil
 	}
 	if leased.LeaseID != ([16]byte{}) {
 		if leased.ExpiredLeaseCount++; leased.ExpiredLeaseCount > 1 {
-			a.dropLease()
-			a.postponed = new(a.postponeJob(leased))
-			return jobstore.ListWrites(previous, a.postponed), nil
+			postponed := a.postponeJob(leased)
+			return jobChange{failed: &postponed, failedKind: function.Action}, jobstore.ListWrites(previous, &postponed), nil
 		}
 	}
-	if a.lease == nil {
-		reservation := a.Actions.ReserveForJob(leased.Function)
-		if reservation == nil {
-			return nil, noCapacityError{leased.Function}
-		}
-		a.lease = &lease{Runner: a.Runner, reservation: reservation}
+	if a.reservation == nil {
+		a.reservation = a.Actions.ReserveForJob(leased.Function)
+	}
+	if a.reservation == nil {
+		return change, nil, noCapacityError{leased.Function}
 	}
 	leased.State, leased.DueTime, leased.LeaseID = jobstore.Running, a.getTime().Add(a.LeaseDuration), [16]byte(a.seed[:])
-	a.lease.job, a.lease.callee, a.lease.arguments, a.lease.at = leased, callee, arguments, at
-	return append(writes, jobstore.ListWrites(previous, &leased)...), nil
+	change.lease = &lease{Runner: a.Runner, reservation: a.reservation, job: leased, callee: callee, arguments: arguments, at: at}
+	return change, append(writes, jobstore.ListWrites(previous, &leased)...), nil
 }
 
 // postponeJob returns job after its lease has expired again. A random delay separates an action that ends its server from the
@@ -92,14 +97,6 @@ func (a *attempt) postponeJob(job jobstore.Job) jobstore.Job {
 	next := recordFailure(job, errLeasesExpired, job.ExpiredLeaseCount < maxExpiredLeaseCount, a.getTime().Add(delay))
 	next.FailureCount, next.ExpiredLeaseCount = job.FailureCount, job.ExpiredLeaseCount
 	return next
-}
-
-// dropLease releases the reservation for a lease that has not committed.
-func (a *attempt) dropLease() {
-	if a.lease != nil {
-		a.lease.reservation.Release()
-		a.lease = nil
-	}
 }
 
 // run runs the action and stores its outcome. The end of ctx only limits the retries of that transaction.
@@ -115,11 +112,10 @@ func (l *lease) run(ctx context.Context) {
 	cancel(nil)
 	<-renewalsEnded
 	var next *jobstore.Job
-	err := retry.Policy{Timeout: maxLeaseDuration, IsTransient: func(err error) bool { return !errors.Is(err, errLeaseLost) }}.Run(ctx, func() error {
-		return l.changeJob(thrown == nil, func(stored jobstore.Job, now time.Time) *jobstore.Job {
-			next = l.deriveOutcome(stored, thrown, now)
-			return next
-		})
+	storing := l.newJobUpdate(thrown == nil, func(stored jobstore.Job, now time.Time) *jobstore.Job { return l.deriveOutcome(stored, thrown, now) })
+	err := retry.Policy{Timeout: maxLeaseDuration, IsTransient: func(err error) bool { return !errors.Is(err, errLeaseLost) }}.Run(ctx, func() (err error) {
+		next, err = storing.Commit(storageTimeout)
+		return err
 	})
 	switch {
 	case errors.Is(err, errLeaseLost):
@@ -156,10 +152,10 @@ func (l *lease) renewUntilDone(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 		nextDuration := min(2*duration, maxLeaseDuration)
-		err := l.changeJob(false, func(job jobstore.Job, now time.Time) *jobstore.Job {
+		_, err := l.newJobUpdate(false, func(job jobstore.Job, now time.Time) *jobstore.Job {
 			job.DueTime = now.Add(nextDuration)
 			return &job
-		})
+		}).Commit(storageTimeout)
 		switch {
 		case errors.Is(err, errLeaseLost):
 			return err
@@ -171,18 +167,19 @@ func (l *lease) renewUntilDone(ctx context.Context) error {
 	}
 }
 
-// changeJob replaces the job while the lease is this attempt's. An attempt that has succeeded needs no lease: no other is needed.
-func (l *lease) changeJob(hasSucceeded bool, derive func(stored jobstore.Job, now time.Time) *jobstore.Job) error {
-	_, err := l.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+// newJobUpdate returns a transaction that replaces the job while the lease is this attempt's, and whose result is that of derive.
+// An attempt that has succeeded needs no lease: no other is needed.
+func (l *lease) newJobUpdate(hasSucceeded bool, derive func(stored jobstore.Job, now time.Time) *jobstore.Job) *mutation.Call[*jobstore.Job] {
+	return mutation.NewCall(l.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (*jobstore.Job, []kv.Pair, error) {
 		stored, err := jobstore.LoadRecord(snapshot.Get, l.job.ID)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if stored == nil || !stored.OccurrenceTime.Equal(l.job.OccurrenceTime) || !hasSucceeded && stored.LeaseID != l.job.LeaseID {
-			return nil, errLeaseLost
+			return nil, nil, errLeaseLost
 		}
 		clock, err := l.measureClock(at)
-		return jobstore.ListWrites(stored, derive(*stored, clock.getTime())), err
+		next := derive(*stored, clock.getTime())
+		return next, jobstore.ListWrites(stored, next), err
 	})
-	return err
 }

@@ -96,8 +96,16 @@ func NewRecurringID(functionName, name string) ID {
 	return hashID(recurringTime, fmt.Appendf(nil, "%q %q", functionName, name))
 }
 
-// GetRunID returns the id that all failed runs of the recurring job share, until its arguments change.
-func (j *Job) GetRunID() ID { return hashID(recurringRunTime, slices.Concat(j.ID[:], j.Arguments)) }
+// GetRunID returns the id that all failed runs of a recurring mutation share, until its arguments change. j is the recurring job, or a run of it.
+func (j *Job) GetRunID() ID { return j.hashRunID(j.Arguments) }
+
+// ListActionRunIDs returns the ids of the runs of a recurring action, whatever its arguments. j is the recurring job, or a run of it.
+func (j *Job) ListActionRunIDs() [2]ID { return [2]ID{j.hashRunID([]byte{0}), j.hashRunID([]byte{1})} }
+
+func (j *Job) hashRunID(suffix []byte) ID {
+	recurringID := NewRecurringID(j.Function, j.Name)
+	return hashID(recurringRunTime, slices.Concat(recurringID[:], suffix))
+}
 
 func hashID(microseconds int64, content []byte) ID {
 	digest := sha256.Sum256(content)

@@ -9,18 +9,13 @@
 package mutation
 
 import (
-	"encoding/binary"
-	"errors"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/throttle"
 )
 
@@ -60,78 +55,6 @@ func NewTransactor(config Config) *Transactor {
 	}
 	t.metrics = newMetrics(config.Registerer)
 	return t
-}
-
-// Transact commits the writes that body returns, and returns the commit timestamp. body runs on the calling task, perhaps
-// several times, each time at a stamp issued after the call began. Its error aborts the transaction
-// and is returned as it is; other errors wrap those of package kv. After an attempt with an unknown outcome, the run that
-// commits may be another than the last.
-func (t *Transactor) Transact(timeout time.Duration, body Body) (kv.Timestamp, error) {
-	return t.transact(timeout, body, false)
-}
-
-// TryTransact is Transact, but fails with a BlockedError instead of waiting for a stalled region or a lock in doubt.
-func (t *Transactor) TryTransact(timeout time.Duration, body Body) (kv.Timestamp, error) {
-	return t.transact(timeout, body, true)
-}
-
-// Body returns the writes of one attempt of a transaction.
-type Body = func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)
-
-func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked bool) (kv.Timestamp, error) {
-	call := &transactCall{body: body, signal: t.host.NewSignal()}
-	only := &member{operation: call, deadline: t.host.Now() + timeout, isBatchingDisabled: true, failsIfBlocked: failsIfBlocked}
-	stamp, err := t.store.GetFreshStamp(timeout)
-	if err != nil {
-		return 0, err
-	}
-	only.request.TimeMillis, only.priority = stamp.Timestamp/1000, t.newPriority()
-	binary.LittleEndian.PutUint64(only.request.Hash[:], t.host.Uint64())
-	binary.LittleEndian.PutUint64(only.request.Hash[8:], t.host.Uint64())
-	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp}
-	for isDone := false; !isDone; isDone = call.isDone {
-		x.runAttempt(nil)
-		t.store.Flush()
-		call.signal.Wait(host.Forever)
-	}
-	// A run that sees the writes of such an attempt may fail for that reason, without reaching the request's record.
-	if remaining := only.deadline - t.host.Now(); errors.Is(call.err, kv.ErrOutcomeUnknown) && remaining > 0 {
-		if committed, _ := t.store.FindRequest(only.request, remaining); committed != nil {
-			return committed.Timestamp, nil
-		}
-	}
-	return call.timestamp, call.err
-}
-
-// transactCall is the operation of one call of Transact. Its member never changes its transaction.
-type transactCall struct {
-	body      Body
-	signal    host.Signal // wakes the calling task for another run, or once isDone
-	isDone    bool
-	timestamp kv.Timestamp
-	err       error
-}
-
-func (c *transactCall) scheduleRun(*transaction) { c.signal.Notify() }
-
-func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *batch.Worker) ([]kv.Pair, []byte, error) {
-	writes, err := c.body(snapshot, at)
-	return writes, nil, err
-}
-
-func (*transactCall) encodeRefusal(*function.Error) []byte       { return nil }
-func (*transactCall) needsRecord() bool                          { return true }
-func (*transactCall) observeFailure(attemptFailure)              {}
-func (*transactCall) observeWait(*kv.Transaction, time.Duration) {}
-func (*transactCall) setGrouped(bool)                            {}
-
-func (c *transactCall) handleCommit(timestamp kv.Timestamp)        { c.finish(timestamp, nil) }
-func (c *transactCall) handleDuplicate(record kv.CommittedRequest) { c.finish(record.Timestamp, nil) }
-func (c *transactCall) handleFailure(err error)                    { c.finish(0, err) }
-
-func (c *transactCall) finish(timestamp kv.Timestamp, err error) {
-	c.isDone, c.timestamp, c.err = true, timestamp, err
-	c.signal.Notify()
 }
 
 func (t *Transactor) newPriority() kv.Priority {

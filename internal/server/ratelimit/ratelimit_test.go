@@ -52,16 +52,17 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 func TestSweepDeletesOnlyFullAllowances(t *testing.T) {
 	t.Parallel()
 	system := host.NewSystem()
-	store := kvtest.NewStore(system)
+	store := &kvtest.UncertainStore{Store: kvtest.NewStore(system)}
 	rows := cache.New(cache.Config{Host: system, Store: store, Logger: slog.New(slog.DiscardHandler)})
 	defer rows.Close()
 	sweeper := sweep.Sweeper{Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rows})}
 	var last kv.Pair
 	for _, period := range []time.Duration{time.Microsecond, time.Hour} {
-		_, err := sweeper.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, _ kv.Stamp) (_ []kv.Pair, err error) {
-			last, err = ratelimit.Charge(snapshot, "a:b", &function.RateLimit{Count: 1, Period: period}, budget.CallerKey{})
-			return []kv.Pair{last}, err
-		})
+		var err error
+		last, err = mutation.NewCall(sweeper.Transactor, func(snapshot function.Snapshot, _ kv.Stamp) (kv.Pair, []kv.Pair, error) {
+			charge, err := ratelimit.Charge(snapshot, "a:b", &function.RateLimit{Count: 1, Period: period}, budget.CallerKey{})
+			return charge, []kv.Pair{charge}, err
+		}).Commit(time.Minute)
 		require.NoError(t, err)
 	}
 	require.NoError(t, sweeper.Apply(t.Context(), sweep.Rule{GetSpan: func(kv.Stamp) kv.Span { return ratelimit.Span }, IsExpired: ratelimit.IsExpired}))

@@ -88,12 +88,11 @@ func (s *Service) write(name string, stored []byte) (change Change, err error) {
 		return change, function.NewError(errorcode.InvalidRequest,
 			"the name of a variable must be 1 to %d letters, digits and underscores, and must not start with a digit", variablestore.MaxNameBytes)
 	}
-	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	change, err = mutation.NewCall(s.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (change Change, _ []kv.Pair, _ error) {
 		if err := function.CheckNotRestoring(at); err != nil {
-			return nil, err
+			return change, nil, err
 		}
 		variableCount := 0
-		change = Change{}
 		err := snapshot.Scan(variablestore.Span, false, 0, func(key, _ []byte) bool {
 			variableCount++
 			change.HasExisted = change.HasExisted || variablestore.GetName(key) == name
@@ -102,8 +101,8 @@ func (s *Service) write(name string, stored []byte) (change Change, err error) {
 		if err == nil && stored != nil && !change.HasExisted && variableCount >= variablestore.MaxCount {
 			err = function.NewLimitError("the cluster has %d variables, which is the limit; remove one first", variableCount)
 		}
-		return []kv.Pair{{Key: variablestore.NewKey(name), Value: stored}}, err
-	})
+		return change, []kv.Pair{{Key: variablestore.NewKey(name), Value: stored}}, err
+	}).Commit(storageTimeout)
 	if errors.Is(err, kv.ErrOutcomeUnknown) {
 		err = function.NewError(errorcode.OutcomeUnknown, "variable %s may have changed; repeat the command", name)
 	}
