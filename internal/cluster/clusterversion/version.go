@@ -52,6 +52,8 @@ const (
 	SweptSizes
 	// ActionRecords gives a recurring action two records for its runs, and stores a hash of the arguments with an idempotency key.
 	ActionRecords
+	// OracleTerms records an id for each leadership of the oracle, by which a server detects a rollback of all stores.
+	OracleTerms
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

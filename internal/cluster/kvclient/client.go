@@ -40,8 +40,10 @@ type Options struct {
 	MaxPartItemCount int
 	// MaxListedParticipantCount is the number of participants up to which each gets the list of all; 0 selects the default.
 	MaxListedParticipantCount int
-	Logger                    *slog.Logger          // may be nil
-	Registerer                prometheus.Registerer // may be nil
+	// OnRollback is called, unless it is nil, after a client that follows the feed has closed itself with ErrRolledBack.
+	OnRollback func(error)
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
 }
 
 // Client implements kv.Store.
@@ -55,6 +57,9 @@ type Client struct {
 	dispatcher *dispatcher
 	tried      triedReads
 	timer      host.Timer
+
+	onRollback   func(error)
+	isRolledBack bool
 }
 
 var _ kv.Store = (*Client)(nil)
@@ -62,6 +67,7 @@ var _ kv.Store = (*Client)(nil)
 // New returns a Client that listens on network and owns it.
 func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c := &Client{endpoint: newEndpoint(h, network, newMetrics(options.Registerer)), tried: triedReads{pending: map[uint64]*triedRead{}}}
+	c.onRollback = options.OnRollback
 	c.router = newRouter(c.endpoint, options.Seeds, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
 	c.dispatcher = newDispatcher(c.router)
 	c.stampSource = newStampSource(c.dispatcher)
@@ -95,7 +101,10 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 	c.mutex.Lock()
 	now := c.host.Now()
 	for _, message := range messages {
-		c.receiveMessage(from, message, now)
+		c.checkHistory(message)
+		if !c.isRolledBack {
+			c.receiveMessage(from, message, now)
+		}
 	}
 	c.observeRoutes(now)
 	c.unlockAndReport()

@@ -18,6 +18,8 @@ type Follower struct {
 	IsAnswerQueued func(requestTime, now time.Duration) bool
 	// UnreadIndexes are those whose intents the next request need not return. It must not change while a request is in flight.
 	UnreadIndexes kv.IndexSet
+	// Terms are those of the frames so far.
+	Terms wire.OracleTerms
 
 	client    *Client
 	clusterID uint64
@@ -57,7 +59,9 @@ func (f *Follower) Request(from kv.Timestamp, now time.Duration) {
 
 func (f *Follower) sendRequest(now time.Duration, addresses ...string) {
 	f.leaderAddress, f.requestTime = f.client.GetLeaderAddress(), now
-	body := &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: f.from, IsRelayed: f.relayAddress != "", UnreadIndexes: f.UnreadIndexes.Encode()}}
+	body := &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{
+		From: f.from, IsRelayed: f.relayAddress != "", UnreadIndexes: f.UnreadIndexes.Encode(), OracleTermId: f.Terms.GetLastID(),
+	}}
 	for _, address := range addresses {
 		f.client.config.Send(address, &wire.Message{RequestId: f.requestID, ClusterId: f.clusterID, Body: body})
 	}
@@ -98,6 +102,6 @@ func (f *Follower) Receive(requestID uint64, frame *wire.IntentFrame, now time.D
 	if end < f.minRelayedEnd {
 		f.relay.avoid(f.relayAddress, now)
 	}
-	f.requestID = 0
+	f.requestID, f.Terms = 0, f.Terms.SelectNewer(frame.OracleTerms)
 	return true
 }

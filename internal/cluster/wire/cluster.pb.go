@@ -305,8 +305,9 @@ type ClusterInfo struct {
 	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	AdvertisedAddress string   `protobuf:"bytes,13,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	// Only in the answer to a request with a store id: the store is a copy that is unverified, or has a replica that has not caught up.
-	IsWaitingCopy  bool `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
-	IsClockGuarded bool `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"` // see SystemRequest.guard_clock
+	IsWaitingCopy  bool          `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
+	IsClockGuarded bool          `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"` // see SystemRequest.guard_clock
+	OracleTerms    []*OracleTerm `protobuf:"bytes,19,rep,name=oracle_terms,json=oracleTerms,proto3" json:"oracle_terms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -465,6 +466,13 @@ func (x *ClusterInfo) GetIsClockGuarded() bool {
 		return x.IsClockGuarded
 	}
 	return false
+}
+
+func (x *ClusterInfo) GetOracleTerms() []*OracleTerm {
+	if x != nil {
+		return x.OracleTerms
+	}
+	return nil
 }
 
 // StoreRecord is one formatted disk. Its id is random.
@@ -1927,7 +1935,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xa0\x06\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xd8\x06\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1950,7 +1958,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
 	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +
 	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopy\x12(\n" +
-	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuardedJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\x126\n" +
+	"\foracle_terms\x18\x13 \x03(\v2\x13.readset.OracleTermR\voracleTermsJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2139,41 +2148,43 @@ var file_cluster_proto_goTypes = []any{
 	(*Status)(nil),             // 21: readset.Status
 	(*StoreStatus)(nil),        // 22: readset.StoreStatus
 	(*Region)(nil),             // 23: readset.Region
-	(*MergeAttempt)(nil),       // 24: readset.MergeAttempt
-	(*TransactionID)(nil),      // 25: readset.TransactionID
-	(*FencedStamp)(nil),        // 26: readset.FencedStamp
+	(*OracleTerm)(nil),         // 24: readset.OracleTerm
+	(*MergeAttempt)(nil),       // 25: readset.MergeAttempt
+	(*TransactionID)(nil),      // 26: readset.TransactionID
+	(*FencedStamp)(nil),        // 27: readset.FencedStamp
 }
 var file_cluster_proto_depIdxs = []int32{
 	23, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
 	6,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
 	7,  // 2: readset.ClusterInfo.snapshot_protections:type_name -> readset.SnapshotProtection
-	0,  // 3: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
-	6,  // 4: readset.SystemRequest.join:type_name -> readset.StoreRecord
-	6,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
-	9,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
-	7,  // 7: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
-	1,  // 8: readset.MergeStep.kind:type_name -> readset.MergeStep.Kind
-	24, // 9: readset.MergeStep.attempt:type_name -> readset.MergeAttempt
-	23, // 10: readset.Operation.merge_target:type_name -> readset.Region
-	19, // 11: readset.StoreReport.regions:type_name -> readset.RegionReport
-	15, // 12: readset.StoreReport.holds:type_name -> readset.FrontierHold
-	17, // 13: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	14, // 14: readset.StoreReport.disk_space:type_name -> readset.DiskSpace
-	2,  // 15: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
-	25, // 16: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
-	26, // 17: readset.ReportAck.newest:type_name -> readset.FencedStamp
-	17, // 18: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	23, // 19: readset.RegionReport.region:type_name -> readset.Region
-	5,  // 20: readset.Status.info:type_name -> readset.ClusterInfo
-	22, // 21: readset.Status.stores:type_name -> readset.StoreStatus
-	19, // 22: readset.Status.regions:type_name -> readset.RegionReport
-	6,  // 23: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	13, // 24: readset.StoreStatus.report:type_name -> readset.StoreReport
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 3: readset.ClusterInfo.oracle_terms:type_name -> readset.OracleTerm
+	0,  // 4: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
+	6,  // 5: readset.SystemRequest.join:type_name -> readset.StoreRecord
+	6,  // 6: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
+	9,  // 7: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
+	7,  // 8: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
+	1,  // 9: readset.MergeStep.kind:type_name -> readset.MergeStep.Kind
+	25, // 10: readset.MergeStep.attempt:type_name -> readset.MergeAttempt
+	23, // 11: readset.Operation.merge_target:type_name -> readset.Region
+	19, // 12: readset.StoreReport.regions:type_name -> readset.RegionReport
+	15, // 13: readset.StoreReport.holds:type_name -> readset.FrontierHold
+	17, // 14: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	14, // 15: readset.StoreReport.disk_space:type_name -> readset.DiskSpace
+	2,  // 16: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
+	26, // 17: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
+	27, // 18: readset.ReportAck.newest:type_name -> readset.FencedStamp
+	17, // 19: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	23, // 20: readset.RegionReport.region:type_name -> readset.Region
+	5,  // 21: readset.Status.info:type_name -> readset.ClusterInfo
+	22, // 22: readset.Status.stores:type_name -> readset.StoreStatus
+	19, // 23: readset.Status.regions:type_name -> readset.RegionReport
+	6,  // 24: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	13, // 25: readset.StoreStatus.report:type_name -> readset.StoreReport
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

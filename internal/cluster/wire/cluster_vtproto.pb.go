@@ -95,6 +95,13 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 		copy(tmpContainer, rhs)
 		r.JoinAddresses = tmpContainer
 	}
+	if rhs := m.OracleTerms; rhs != nil {
+		tmpContainer := make([]*OracleTerm, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OracleTerms = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -750,6 +757,20 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.OracleTerms) > 0 {
+		for iNdEx := len(m.OracleTerms) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OracleTerms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.RelayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
@@ -2353,6 +2374,12 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.RelayCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
 	}
+	if len(m.OracleTerms) > 0 {
+		for _, e := range m.OracleTerms {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.IsClockGuarded {
 		n += 3
 	}
@@ -3534,6 +3561,40 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTerms", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTerms = append(m.OracleTerms, &OracleTerm{})
+			if err := m.OracleTerms[len(m.OracleTerms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)

@@ -739,6 +739,60 @@ func (x *MergeAttempt) GetSourceId() uint64 {
 	return 0
 }
 
+// OracleTerm is one leadership of the oracle. The recent terms, oldest first, identify the history of a cluster: after all stores
+// were rolled back, Raft terms and timestamps repeat, and these ids do not.
+type OracleTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // the random boot id of the leader, plus its Raft term
+	Floor         uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"` // no earlier term has issued a higher timestamp
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OracleTerm) Reset() {
+	*x = OracleTerm{}
+	mi := &file_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OracleTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OracleTerm) ProtoMessage() {}
+
+func (x *OracleTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OracleTerm.ProtoReflect.Descriptor instead.
+func (*OracleTerm) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OracleTerm) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OracleTerm) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -808,7 +862,11 @@ const file_data_proto_rawDesc = "" +
 	"\fMergeAttempt\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\x04R\btargetId\x12+\n" +
 	"\x11target_generation\x18\x02 \x01(\x04R\x10targetGeneration\x12\x1b\n" +
-	"\tsource_id\x18\x03 \x01(\x04R\bsourceIdB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"\tsource_id\x18\x03 \x01(\x04R\bsourceId\"2\n" +
+	"\n" +
+	"OracleTerm\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floorB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_data_proto_rawDescOnce sync.Once
@@ -822,7 +880,7 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_data_proto_goTypes = []any{
 	(*Stamp)(nil),         // 0: readset.Stamp
 	(*Span)(nil),          // 1: readset.Span
@@ -834,7 +892,8 @@ var file_data_proto_goTypes = []any{
 	(*ReadReply)(nil),     // 7: readset.ReadReply
 	(*ReadResult)(nil),    // 8: readset.ReadResult
 	(*MergeAttempt)(nil),  // 9: readset.MergeAttempt
-	(*TransactionID)(nil), // 10: readset.TransactionID
+	(*OracleTerm)(nil),    // 10: readset.OracleTerm
+	(*TransactionID)(nil), // 11: readset.TransactionID
 }
 var file_data_proto_depIdxs = []int32{
 	3,  // 0: readset.Region.replicas:type_name -> readset.Replica
@@ -843,7 +902,7 @@ var file_data_proto_depIdxs = []int32{
 	1,  // 3: readset.ReadRange.span:type_name -> readset.Span
 	0,  // 4: readset.Ingest.stamp:type_name -> readset.Stamp
 	8,  // 5: readset.ReadReply.results:type_name -> readset.ReadResult
-	10, // 6: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
+	11, // 6: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -863,7 +922,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

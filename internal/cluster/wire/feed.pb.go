@@ -28,7 +28,8 @@ type FollowIntents struct {
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The recipient answers from its copy of the log. If that starts above `from`, the frame is empty, and the oracle has to be asked.
 	IsRelayed     bool   `protobuf:"varint,2,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	UnreadIndexes []byte `protobuf:"bytes,3,opt,name=unread_indexes,json=unreadIndexes,proto3" json:"unread_indexes,omitempty"` // a kv.IndexSet whose intents the answer may omit
+	UnreadIndexes []byte `protobuf:"bytes,3,opt,name=unread_indexes,json=unreadIndexes,proto3" json:"unread_indexes,omitempty"`  // a kv.IndexSet whose intents the answer may omit
+	OracleTermId  uint64 `protobuf:"fixed64,4,opt,name=oracle_term_id,json=oracleTermId,proto3" json:"oracle_term_id,omitempty"` // the last that the sender knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,13 @@ func (x *FollowIntents) GetUnreadIndexes() []byte {
 	return nil
 }
 
+func (x *FollowIntents) GetOracleTermId() uint64 {
+	if x != nil {
+		return x.OracleTermId
+	}
+	return 0
+}
+
 // IntentFrame has every intent in (from, to], but for omitted_indexes. An intent says that some keys may change at exactly its
 // timestamp, and no key changes without one. If `from` exceeds that of the request, the oracle lacks the
 // intents in between, and the leaders have to be asked for their Changes.
@@ -93,6 +101,7 @@ type IntentFrame struct {
 	To             *FencedStamp           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`                                               // its catalog version is that of all the intents
 	Intents        []byte                 `protobuf:"bytes,3,opt,name=intents,proto3" json:"intents,omitempty"`                                     // kv.PackedIntents
 	OmittedIndexes []byte                 `protobuf:"bytes,4,opt,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"` // a kv.IndexSet of the request's unread_indexes that may have had intents
+	OracleTerms    []*OracleTerm          `protobuf:"bytes,5,rep,name=oracle_terms,json=oracleTerms,proto3" json:"oracle_terms,omitempty"`          // unless the request named the last
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -151,6 +160,13 @@ func (x *IntentFrame) GetIntents() []byte {
 func (x *IntentFrame) GetOmittedIndexes() []byte {
 	if x != nil {
 		return x.OmittedIndexes
+	}
+	return nil
+}
+
+func (x *IntentFrame) GetOracleTerms() []*OracleTerm {
+	if x != nil {
+		return x.OracleTerms
 	}
 	return nil
 }
@@ -552,17 +568,19 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\foracle.proto\"i\n" +
+	"data.proto\x1a\foracle.proto\"\x8f\x01\n" +
 	"\rFollowIntents\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1d\n" +
 	"\n" +
 	"is_relayed\x18\x02 \x01(\bR\tisRelayed\x12%\n" +
-	"\x0eunread_indexes\x18\x03 \x01(\fR\runreadIndexes\"\x8a\x01\n" +
+	"\x0eunread_indexes\x18\x03 \x01(\fR\runreadIndexes\x12$\n" +
+	"\x0eoracle_term_id\x18\x04 \x01(\x06R\foracleTermId\"\xc2\x01\n" +
 	"\vIntentFrame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12$\n" +
 	"\x02to\x18\x02 \x01(\v2\x14.readset.FencedStampR\x02to\x12\x18\n" +
 	"\aintents\x18\x03 \x01(\fR\aintents\x12'\n" +
-	"\x0fomitted_indexes\x18\x04 \x01(\fR\x0eomittedIndexes\"\xbd\x01\n" +
+	"\x0fomitted_indexes\x18\x04 \x01(\fR\x0eomittedIndexes\x126\n" +
+	"\foracle_terms\x18\x05 \x03(\v2\x13.readset.OracleTermR\voracleTerms\"\xbd\x01\n" +
 	"\aChanges\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12!\n" +
 	"\x04span\x18\x02 \x01(\v2\r.readset.SpanR\x04span\x12\x12\n" +
@@ -614,22 +632,24 @@ var file_feed_proto_goTypes = []any{
 	(*Routes)(nil),        // 6: readset.Routes
 	(*Route)(nil),         // 7: readset.Route
 	(*FencedStamp)(nil),   // 8: readset.FencedStamp
-	(*Span)(nil),          // 9: readset.Span
-	(*Stamp)(nil),         // 10: readset.Stamp
-	(*Region)(nil),        // 11: readset.Region
+	(*OracleTerm)(nil),    // 9: readset.OracleTerm
+	(*Span)(nil),          // 10: readset.Span
+	(*Stamp)(nil),         // 11: readset.Stamp
+	(*Region)(nil),        // 12: readset.Region
 }
 var file_feed_proto_depIdxs = []int32{
 	8,  // 0: readset.IntentFrame.to:type_name -> readset.FencedStamp
-	9,  // 1: readset.Changes.span:type_name -> readset.Span
-	4,  // 2: readset.ChangesReply.commits:type_name -> readset.Commit
-	10, // 3: readset.Commit.stamp:type_name -> readset.Stamp
-	7,  // 4: readset.Routes.routes:type_name -> readset.Route
-	11, // 5: readset.Route.region:type_name -> readset.Region
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 1: readset.IntentFrame.oracle_terms:type_name -> readset.OracleTerm
+	10, // 2: readset.Changes.span:type_name -> readset.Span
+	4,  // 3: readset.ChangesReply.commits:type_name -> readset.Commit
+	11, // 4: readset.Commit.stamp:type_name -> readset.Stamp
+	7,  // 5: readset.Routes.routes:type_name -> readset.Route
+	12, // 6: readset.Route.region:type_name -> readset.Region
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

@@ -27,6 +27,7 @@ func (m *FollowIntents) CloneVT() *FollowIntents {
 	r := new(FollowIntents)
 	r.From = m.From
 	r.IsRelayed = m.IsRelayed
+	r.OracleTermId = m.OracleTermId
 	if rhs := m.UnreadIndexes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -59,6 +60,13 @@ func (m *IntentFrame) CloneVT() *IntentFrame {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.OmittedIndexes = tmpBytes
+	}
+	if rhs := m.OracleTerms; rhs != nil {
+		tmpContainer := make([]*OracleTerm, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OracleTerms = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -238,6 +246,12 @@ func (m *FollowIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OracleTermId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OracleTermId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.UnreadIndexes) > 0 {
 		i -= len(m.UnreadIndexes)
 		copy(dAtA[i:], m.UnreadIndexes)
@@ -292,6 +306,18 @@ func (m *IntentFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OracleTerms) > 0 {
+		for iNdEx := len(m.OracleTerms) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OracleTerms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.OmittedIndexes) > 0 {
 		i -= len(m.OmittedIndexes)
@@ -695,6 +721,9 @@ func (m *FollowIntents) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OracleTermId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -719,6 +748,12 @@ func (m *IntentFrame) SizeVT() (n int) {
 	l = len(m.OmittedIndexes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OracleTerms) > 0 {
+		for _, e := range m.OracleTerms {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -960,6 +995,16 @@ func (m *FollowIntents) UnmarshalVT(dAtA []byte) error {
 				m.UnreadIndexes = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTermId", wireType)
+			}
+			m.OracleTermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1132,6 +1177,40 @@ func (m *IntentFrame) UnmarshalVT(dAtA []byte) error {
 			m.OmittedIndexes = append(m.OmittedIndexes[:0], dAtA[iNdEx:postIndex]...)
 			if m.OmittedIndexes == nil {
 				m.OmittedIndexes = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTerms", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTerms = append(m.OracleTerms, &OracleTerm{})
+			if err := m.OracleTerms[len(m.OracleTerms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -96,6 +96,13 @@ func (h *SnapshotProtection) toWire() *wire.SnapshotProtection {
 	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
 }
 
+func newOracleTerm(t *wire.OracleTerm) *OracleTerm { return &OracleTerm{Id: t.Id, Floor: t.Floor} }
+
+// OracleTermsToWire converts the terms.
+func OracleTermsToWire(terms []*OracleTerm) wire.OracleTerms {
+	return convertAll(terms, func(t *OracleTerm) *wire.OracleTerm { return &wire.OracleTerm{Id: t.Id, Floor: t.Floor} })
+}
+
 // NewClusterInfo converts a description of the cluster to its stored form.
 func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
 	return &ClusterInfo{
@@ -103,6 +110,7 @@ func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
 		SystemRegion: NewRegion(c.SystemRegion), Stores: convertAll(c.Stores, NewStoreRecord), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, newSnapshotProtection), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
 		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount, IsClockGuarded: c.IsClockGuarded,
+		OracleTerms: convertAll(c.OracleTerms, newOracleTerm),
 	}
 }
 
@@ -113,6 +121,7 @@ func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
 		SystemRegion: c.SystemRegion.ToWire(), Stores: convertAll(c.Stores, (*StoreRecord).toWire), ReplicationFactor: c.ReplicationFactor,
 		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, (*SnapshotProtection).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
 		ActiveVersion: c.ActiveVersion, RequiredVersion: c.RequiredVersion, RelayCount: c.RelayCount, IsClockGuarded: c.IsClockGuarded,
+		OracleTerms: OracleTermsToWire(c.OracleTerms),
 	}
 }
 

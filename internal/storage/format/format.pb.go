@@ -3053,6 +3053,7 @@ type SystemChange struct {
 	//	*SystemChange_GuardClock
 	Change                 isSystemChange_Change `protobuf_oneof:"change"`
 	MaxLegacyRequestMillis *uint64               `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"`
+	OracleTermId           uint64                `protobuf:"fixed64,12,opt,name=oracle_term_id,json=oracleTermId,proto3" json:"oracle_term_id,omitempty"` // with a leader's first raise_ceiling; otherwise 0
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -3200,6 +3201,13 @@ func (x *SystemChange) GetMaxLegacyRequestMillis() uint64 {
 	return 0
 }
 
+func (x *SystemChange) GetOracleTermId() uint64 {
+	if x != nil {
+		return x.OracleTermId
+	}
+	return 0
+}
+
 type isSystemChange_Change interface {
 	isSystemChange_Change()
 }
@@ -3270,6 +3278,59 @@ func (*SystemChange_ActivateVersion) isSystemChange_Change() {}
 
 func (*SystemChange_GuardClock) isSystemChange_Change() {}
 
+// OracleTerm is a wire.OracleTerm.
+type OracleTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Floor         uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OracleTerm) Reset() {
+	*x = OracleTerm{}
+	mi := &file_format_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OracleTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OracleTerm) ProtoMessage() {}
+
+func (x *OracleTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OracleTerm.ProtoReflect.Descriptor instead.
+func (*OracleTerm) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *OracleTerm) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OracleTerm) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type ActivateCatalog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
@@ -3280,7 +3341,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3353,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[40]
+	mi := &file_format_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3366,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{40}
+	return file_format_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -3336,7 +3397,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3409,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[41]
+	mi := &file_format_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3422,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{41}
+	return file_format_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -3410,7 +3471,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3483,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[42]
+	mi := &file_format_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3496,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{42}
+	return file_format_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -3474,6 +3535,7 @@ type SystemState struct {
 	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,10,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	ActiveVersion       uint32                 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"` // see wire.ClusterInfo
 	RequiredVersion     uint32                 `protobuf:"varint,12,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	OracleTerms         []*OracleTerm          `protobuf:"bytes,13,rep,name=oracle_terms,json=oracleTerms,proto3" json:"oracle_terms,omitempty"`
 	IsClockGuarded      bool                   `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3481,7 +3543,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3555,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[43]
+	mi := &file_format_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3568,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{43}
+	return file_format_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -3593,6 +3655,13 @@ func (x *SystemState) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *SystemState) GetOracleTerms() []*OracleTerm {
+	if x != nil {
+		return x.OracleTerms
+	}
+	return nil
+}
+
 func (x *SystemState) GetIsClockGuarded() bool {
 	if x != nil {
 		return x.IsClockGuarded
@@ -3617,13 +3686,14 @@ type ClusterInfo struct {
 	RequiredVersion        uint32                 `protobuf:"varint,17,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	RelayCount             uint32                 `protobuf:"varint,18,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
 	IsClockGuarded         bool                   `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"`
+	OracleTerms            []*OracleTerm          `protobuf:"bytes,19,rep,name=oracle_terms,json=oracleTerms,proto3" json:"oracle_terms,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3705,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[44]
+	mi := &file_format_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3718,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{44}
+	return file_format_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -3749,6 +3819,13 @@ func (x *ClusterInfo) GetIsClockGuarded() bool {
 	return false
 }
 
+func (x *ClusterInfo) GetOracleTerms() []*OracleTerm {
+	if x != nil {
+		return x.OracleTerms
+	}
+	return nil
+}
+
 type LegacyPreparedTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prepare       *LegacyPrepare         `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
@@ -3759,7 +3836,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[45]
+	mi := &file_format_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3848,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[45]
+	mi := &file_format_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3861,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{45}
+	return file_format_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -3816,7 +3893,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[46]
+	mi := &file_format_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3905,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[46]
+	mi := &file_format_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3918,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{46}
+	return file_format_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -3903,7 +3980,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[47]
+	mi := &file_format_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +3992,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[47]
+	mi := &file_format_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4005,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{47}
+	return file_format_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -3954,7 +4031,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[48]
+	mi := &file_format_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4043,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[48]
+	mi := &file_format_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4056,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{48}
+	return file_format_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -4000,7 +4077,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[49]
+	mi := &file_format_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4089,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[49]
+	mi := &file_format_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4102,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{49}
+	return file_format_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -4313,7 +4390,7 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x121\n" +
-	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xb4\x05\n" +
+	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xda\x05\n" +
 	"\fSystemChange\x121\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\x04join\x12E\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -4329,9 +4406,14 @@ const file_format_proto_rawDesc = "" +
 	"\x10activate_version\x18\v \x01(\rH\x00R\x0factivateVersion\x12!\n" +
 	"\vguard_clock\x18\x1e \x01(\bH\x00R\n" +
 	"guardClock\x12>\n" +
-	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
+	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01\x12$\n" +
+	"\x0eoracle_term_id\x18\f \x01(\x06R\foracleTermIdB\b\n" +
 	"\x06changeB\x1c\n" +
-	"\x1a_max_legacy_request_millis\"V\n" +
+	"\x1a_max_legacy_request_millis\"2\n" +
+	"\n" +
+	"OracleTerm\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"V\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbd\x01\n" +
@@ -4345,7 +4427,7 @@ const file_format_proto_rawDesc = "" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xa2\x04\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xe1\x04\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -4361,8 +4443,9 @@ const file_format_proto_rawDesc = "" +
 	"\x14snapshot_protections\x18\n" +
 	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
 	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\x12(\n" +
-	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\x88\x05\n" +
+	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\x12=\n" +
+	"\foracle_terms\x18\r \x03(\v2\x1a.readset.format.OracleTermR\voracleTerms\x12(\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\xc7\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -4381,7 +4464,8 @@ const file_format_proto_rawDesc = "" +
 	"\x10required_version\x18\x11 \x01(\rR\x0frequiredVersion\x12\x1f\n" +
 	"\vrelay_count\x18\x12 \x01(\rR\n" +
 	"relayCount\x12(\n" +
-	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"r\n" +
+	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\x12=\n" +
+	"\foracle_terms\x18\x13 \x03(\v2\x1a.readset.format.OracleTermR\voracleTerms\"r\n" +
 	"\x19LegacyPreparedTransaction\x127\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1d.readset.format.LegacyPrepareR\aprepare\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xfb\x02\n" +
@@ -4416,7 +4500,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -4458,16 +4542,17 @@ var file_format_proto_goTypes = []any{
 	(*BucketMeasurement)(nil),         // 37: readset.format.BucketMeasurement
 	(*Measurement)(nil),               // 38: readset.format.Measurement
 	(*SystemChange)(nil),              // 39: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 40: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 41: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 42: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 43: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 44: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 45: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 46: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 47: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 48: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 49: readset.format.LegacyOutcome
+	(*OracleTerm)(nil),                // 40: readset.format.OracleTerm
+	(*ActivateCatalog)(nil),           // 41: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 42: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 43: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 44: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 45: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 46: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 47: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 48: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 49: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 50: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -4488,9 +4573,9 @@ var file_format_proto_depIdxs = []int32{
 	8,  // 15: readset.format.PartialSnapshot.region:type_name -> readset.format.Region
 	19, // 16: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
 	21, // 17: readset.format.Proposal.commands:type_name -> readset.format.Command
-	45, // 18: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	46, // 18: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
 	28, // 19: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	48, // 20: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	49, // 20: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
 	31, // 21: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
 	36, // 22: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
 	39, // 23: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
@@ -4521,30 +4606,32 @@ var file_format_proto_depIdxs = []int32{
 	16, // 48: readset.format.Collect.sweep_spans:type_name -> readset.format.Span
 	37, // 49: readset.format.Collect.bucket_measurement:type_name -> readset.format.BucketMeasurement
 	16, // 50: readset.format.BucketMeasurement.span:type_name -> readset.format.Span
-	41, // 51: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	41, // 52: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	40, // 53: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	42, // 54: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	41, // 55: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	42, // 56: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 57: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	41, // 58: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	42, // 59: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	46, // 60: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	23, // 61: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	24, // 62: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	47, // 63: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	47, // 64: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	27, // 65: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	26, // 66: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	23, // 67: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	23, // 68: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	26, // 69: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	42, // 51: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	42, // 52: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	41, // 53: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	43, // 54: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	42, // 55: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	43, // 56: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	40, // 57: readset.format.SystemState.oracle_terms:type_name -> readset.format.OracleTerm
+	8,  // 58: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	42, // 59: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	43, // 60: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	40, // 61: readset.format.ClusterInfo.oracle_terms:type_name -> readset.format.OracleTerm
+	47, // 62: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	23, // 63: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	24, // 64: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	48, // 65: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	48, // 66: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	27, // 67: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	26, // 68: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	23, // 69: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	23, // 70: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	26, // 71: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -4581,14 +4668,14 @@ func file_format_proto_init() {
 		(*SystemChange_ActivateVersion)(nil),
 		(*SystemChange_GuardClock)(nil),
 	}
-	file_format_proto_msgTypes[41].OneofWrappers = []any{}
+	file_format_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

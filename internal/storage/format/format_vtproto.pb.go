@@ -1114,6 +1114,7 @@ func (m *SystemChange) CloneVT() *SystemChange {
 		return (*SystemChange)(nil)
 	}
 	r := new(SystemChange)
+	r.OracleTermId = m.OracleTermId
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isSystemChange_Change }).CloneVT()
 	}
@@ -1231,6 +1232,24 @@ func (m *SystemChange_GuardClock) CloneVT() isSystemChange_Change {
 	return r
 }
 
+func (m *OracleTerm) CloneVT() *OracleTerm {
+	if m == nil {
+		return (*OracleTerm)(nil)
+	}
+	r := new(OracleTerm)
+	r.Id = m.Id
+	r.Floor = m.Floor
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OracleTerm) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	if m == nil {
 		return (*ActivateCatalog)(nil)
@@ -1322,6 +1341,13 @@ func (m *SystemState) CloneVT() *SystemState {
 		}
 		r.SnapshotProtections = tmpContainer
 	}
+	if rhs := m.OracleTerms; rhs != nil {
+		tmpContainer := make([]*OracleTerm, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OracleTerms = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1363,6 +1389,13 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SnapshotProtections = tmpContainer
+	}
+	if rhs := m.OracleTerms; rhs != nil {
+		tmpContainer := make([]*OracleTerm, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OracleTerms = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4408,6 +4441,12 @@ func (m *SystemChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.OracleTermId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OracleTermId))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.MaxLegacyRequestMillis != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLegacyRequestMillis))
 		i--
@@ -4604,6 +4643,50 @@ func (m *SystemChange_GuardClock) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
+func (m *OracleTerm) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OracleTerm) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OracleTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Floor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ActivateCatalog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4801,6 +4884,18 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.OracleTerms) > 0 {
+		for iNdEx := len(m.OracleTerms) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OracleTerms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.RequiredVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
 		i--
@@ -4925,6 +5020,20 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.OracleTerms) > 0 {
+		for iNdEx := len(m.OracleTerms) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OracleTerms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.RelayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
@@ -6512,6 +6621,9 @@ func (m *SystemChange) SizeVT() (n int) {
 	if m.MaxLegacyRequestMillis != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLegacyRequestMillis))
 	}
+	if m.OracleTermId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6635,6 +6747,22 @@ func (m *SystemChange_GuardClock) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *OracleTerm) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Id != 0 {
+		n += 9
+	}
+	if m.Floor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ActivateCatalog) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6745,6 +6873,12 @@ func (m *SystemState) SizeVT() (n int) {
 	if m.RequiredVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
 	}
+	if len(m.OracleTerms) > 0 {
+		for _, e := range m.OracleTerms {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.IsClockGuarded {
 		n += 3
 	}
@@ -6804,6 +6938,12 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.RelayCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
+	}
+	if len(m.OracleTerms) > 0 {
+		for _, e := range m.OracleTerms {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.IsClockGuarded {
 		n += 3
@@ -14245,6 +14385,16 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Change = &SystemChange_ActivateVersion{ActivateVersion: v}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTermId", wireType)
+			}
+			m.OracleTermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GuardClock", wireType)
@@ -14266,6 +14416,86 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &SystemChange_GuardClock{GuardClock: b}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OracleTerm) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OracleTerm: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OracleTerm: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			m.Floor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14919,6 +15149,40 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTerms", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTerms = append(m.OracleTerms, &OracleTerm{})
+			if err := m.OracleTerms[len(m.OracleTerms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)
@@ -15289,6 +15553,40 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleTerms", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OracleTerms = append(m.OracleTerms, &OracleTerm{})
+			if err := m.OracleTerms[len(m.OracleTerms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)

@@ -65,7 +65,7 @@ func (r *IntentRelay) requestFrame(now time.Duration) {
 
 func (r *IntentRelay) sendRequest(now time.Duration) {
 	r.oracleAddress, r.requestTime = r.GetOracleAddress(), now
-	request := &wire.FollowIntents{From: r.log.last.Timestamp}
+	request := &wire.FollowIntents{From: r.log.last.Timestamp, OracleTermId: r.log.terms.GetLastID()}
 	r.Send(r.oracleAddress, &wire.Message{RequestId: r.requestID, Body: &wire.Message_FollowIntents{FollowIntents: request}})
 }
 
@@ -77,7 +77,7 @@ func (r *IntentRelay) ReceiveFrame(requestID uint64, frame *wire.IntentFrame, no
 	if r.log == nil || requestID != r.requestID || end.GetTimestamp() <= r.log.last.Timestamp {
 		return
 	}
-	followers := r.log.followers
+	followers, terms := r.log.followers, r.log.terms.SelectNewer(frame.OracleTerms)
 	r.log.followers = nil
 	if frame.From > r.log.last.Timestamp {
 		r.startLog(frame.From)
@@ -91,7 +91,7 @@ func (r *IntentRelay) ReceiveFrame(requestID uint64, frame *wire.IntentFrame, no
 	if end.Timestamp > r.log.last.Timestamp {
 		r.log.advance(end.Timestamp, end.CatalogVersion)
 	}
-	r.fence = end.Fence
+	r.fence, r.log.terms = end.Fence, terms
 	for _, f := range followers { // the floor may have risen
 		r.addFollower(f)
 	}

@@ -28,6 +28,7 @@ type intentLog struct {
 	// A follower that is further behind than maxBytes asks the leaders for what it has missed.
 	maxBytes  int
 	followers []follower
+	terms     wire.OracleTerms // up to the term that issued last
 }
 
 // intentChunk holds the intents from the previous chunk up to last, which have one catalog version. It only grows,
@@ -63,10 +64,11 @@ type follower struct {
 	to     wire.Requester
 	from   kv.Timestamp
 	unread kv.IndexSet
+	termID uint64
 }
 
 func newFollower(to wire.Requester, request *wire.FollowIntents) follower {
-	return follower{to, request.GetFrom(), kv.DecodeIndexSet(request.GetUnreadIndexes())}
+	return follower{to, request.GetFrom(), kv.DecodeIndexSet(request.GetUnreadIndexes()), request.GetOracleTermId()}
 }
 
 // advance follows each issue of timestamps.
@@ -135,6 +137,9 @@ func (l *intentLog) newFrame(f follower, fence kv.Timestamp) *wire.IntentFrame {
 	from := max(f.from, l.floor)
 	chunk := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from })]
 	frame := &wire.IntentFrame{From: from, To: &wire.FencedStamp{Timestamp: chunk.last.Timestamp, CatalogVersion: chunk.last.CatalogVersion, Fence: fence}}
+	if f.termID != l.terms.GetLastID() {
+		frame.OracleTerms = l.terms
+	}
 	if view := chunk.getView(&f.unread); view != nil {
 		frame.Intents, frame.OmittedIndexes = view.findAbove(from), view.omitted.Encode()
 	} else {

@@ -53,6 +53,7 @@ type Settings struct {
 	Ceiling, SkippedTo kv.Timestamp
 	CatalogVersion     uint64
 	VoterReplicaIDs    []uint64
+	Terms              wire.OracleTerms
 	// MaxIntentBytes bounds the intents that are kept for followers; 0 selects the default.
 	MaxIntentBytes int
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
@@ -104,7 +105,7 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 		s.issuer = &issuer{sequence: NewSequence(settings.Ceiling), fence: settings.Ceiling, intents: intentLog{floor: settings.Ceiling, maxBytes: cmp.Or(settings.MaxIntentBytes, defaultMaxIntentBytes)}}
 	}
 	i := s.issuer
-	i.Settings, i.settingsTime = settings, now
+	i.Settings, i.settingsTime, i.intents.terms = settings, now, settings.Terms
 	i.updateClock(now)
 	i.sequence.SkipTo(settings.SkippedTo)
 	i.grants.rotate(now)

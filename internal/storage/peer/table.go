@@ -97,6 +97,9 @@ func NewTable(config Config, info *wire.ClusterInfo) *Table {
 // GetStoreID returns the id of the local store.
 func (t *Table) GetStoreID() uint64 { return t.config.Identity.GetStoreID() }
 
+// GetBootID returns the random id of this run of the local store.
+func (t *Table) GetBootID() uint64 { return t.config.Identity.GetBootID() }
+
 // IsDiskVerified reports whether the wait at startup is over. Raft messages pass only between stores that have verified
 // each other's disks, so the wait is for the stores that would not be in the first quorum.
 func (t *Table) IsDiskVerified() bool { return t.isDiskVerified.Load() }

@@ -17,6 +17,11 @@ func (s *State) ApplySystem(request *format.SystemChange) *wire.Failure {
 	next := s.System.CloneVT()
 	switch change := request.Change.(type) {
 	case *format.SystemChange_RaiseCeiling:
+		if request.OracleTermId != 0 {
+			keptTerms := next.OracleTerms[max(0, len(next.OracleTerms)+1-wire.MaxOracleTermCount):]
+			next.OracleTerms = append(keptTerms, &format.OracleTerm{Id: request.OracleTermId, Floor: next.Ceiling})
+			next.Version++
+		}
 		next.Ceiling = max(next.Ceiling, change.RaiseCeiling)
 	case *format.SystemChange_SkipToTimestamp:
 		next.Ceiling = max(next.Ceiling, change.SkipToTimestamp)
@@ -49,6 +54,7 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
 		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
 		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion, IsClockGuarded: system.IsClockGuarded,
+		OracleTerms: system.OracleTerms,
 	}
 	return info.ToWire()
 }

@@ -41,6 +41,7 @@ type Leader struct {
 	Announce func(*wire.ClusterInfo)
 
 	isRaisingCeiling, hasRaisedCeiling bool
+	oracleTerms                        wire.OracleTerms // nil until they end with the leader's own
 	announcedVersion                   uint64
 	pendingStateChangeCount            int // of the SetStoreState changes that are proposed and not applied
 }
@@ -54,16 +55,14 @@ func (l *Leader) Update(voters []*peer.Peer) {
 			MaxIntentBytes: l.MaxIntentBytes, IsClockGuarded: system.IsClockGuarded, FollowsClockSteps: l.FollowsClockSteps,
 			MeasuredTime: l.getMeasuredTime(voters),
 		}
+		settings.Terms = l.oracleTerms
 		for _, replica := range l.State.Region.Replicas {
 			if !replica.IsLearner {
 				settings.VoterReplicaIDs = append(settings.VoterReplicaIDs, replica.Id)
 			}
 		}
 		if ceiling := l.Oracle.Update(settings); ceiling != 0 && !l.isRaisingCeiling {
-			l.isRaisingCeiling = true
-			l.Propose(&format.SystemChange{Change: &format.SystemChange_RaiseCeiling{RaiseCeiling: ceiling}}, func(*wire.Failure) {
-				l.isRaisingCeiling, l.hasRaisedCeiling = false, true
-			})
+			l.raiseCeiling(ceiling)
 		}
 	}
 	// Requesters turn to a leader when they hear of it, so it first needs room below its ceiling.
@@ -73,6 +72,21 @@ func (l *Leader) Update(voters []*peer.Peer) {
 		info.RelayCount = uint32(chooseRelayCount(info, l.RelayCount))
 		l.Announce(info)
 	}
+}
+
+// raiseCeiling also records the leader's term, which so precedes its first timestamp.
+func (l *Leader) raiseCeiling(ceiling kv.Timestamp) {
+	change := &format.SystemChange{Change: &format.SystemChange_RaiseCeiling{RaiseCeiling: ceiling}}
+	if l.oracleTerms == nil && clusterversion.Decode(l.State.System.ActiveVersion) >= clusterversion.OracleTerms {
+		change.OracleTermId = l.Peers.GetBootID() + l.Term
+	}
+	l.isRaisingCeiling = true
+	l.Propose(change, func(*wire.Failure) {
+		l.isRaisingCeiling, l.hasRaisedCeiling = false, true
+		if change.OracleTermId != 0 {
+			l.oracleTerms = format.OracleTermsToWire(l.State.System.OracleTerms)
+		}
+	})
 }
 
 // chooseRelayCount applies actor.Tuning.OracleRelayCount. By default the oracle and each relay have equally many requesters.

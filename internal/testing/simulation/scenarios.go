@@ -67,6 +67,7 @@ func listScenarios() []scenario {
 		{name: "paired-changes", configure: useRegionPairs, run: withColdKeys(runPairedChanges)},
 		{name: "moves-beside-merges", configure: useRegionPairs, run: withColdKeys(runMovesBesideMerges)},
 		{name: "stale-leader-ingestion", configure: useScriptedCommits, run: runStaleLeaderOfIngestion},
+		{name: "rollback", configure: useRollback, run: runRollback},
 	})
 }
 

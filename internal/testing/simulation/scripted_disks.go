@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/testing/simulation/history"
 )
 
@@ -69,6 +72,69 @@ func runCopiedClusterWithLostDisk(w *world) {
 		n.start()
 	}
 	w.requireAcceptedCopies(l)
+}
+
+func useRollback(w *world) {
+	useFixedLayout(w)
+	w.config.tuning.OracleRelayCount, w.config.tuning.Placement.MergeDelay = choose(w, 0, 1), 0
+}
+
+// runRollback returns all stores to images from before a write, while the servers run on. None may follow the feed of the new history.
+// The write is to a key that the application lacks, so the checkers need not forget it.
+func runRollback(w *world) {
+	const outageDuration = time.Second
+	w.stopSubscribers()
+	w.stopMutators()
+	defer w.beginOutage(history.Outage{})()
+	w.waitUntilRecovered()
+	restartNodes := func(onStopped func(index int, n *node)) {
+		for index, n := range w.nodes {
+			n.losePower()
+			onStopped(index, n)
+		}
+		w.sleep(outageDuration)
+		for _, n := range w.nodes {
+			n.start()
+		}
+	}
+	images := make([]*engine.Image, len(w.nodes))
+	if w.DrawBool(0.5) {
+		restartNodes(func(index int, n *node) { images[index] = n.image })
+	} else {
+		for index, n := range w.nodes {
+			images[index] = n.engine.GetImage()
+		}
+	}
+	w.waitUntilRecovered()
+	w.commitWrites(kv.Pair{Key: getIngestedKey(0), Value: []byte("discarded")})
+	w.requireProgress(kv.KeySpace)
+
+	oldFrontier := w.servers[0].cache.GetFrontier().Get(kv.KeySpace)
+	restoreInfos := func() {}
+	if w.DrawBool(0.5) { // the frames alone must stop the feed
+		restoreInfos = w.dropMessages(messageFilter{clusterInfos, anyAddress, w.servers[0].address})
+	}
+	restartNodes(func(index int, n *node) { n.image = images[index] })
+	w.isRolledBack, w.admin = true, w.newClient(w.process, "admin2", nil)
+	w.waitUntilRecovered()
+	for range choose(w, 0, 4) { // Raft terms reach those that the servers have seen
+		for _, report := range w.status.Regions {
+			w.moveRegion(report.Region.Id, w.drawNodes(w.config.replicationFactor)...)
+		}
+	}
+	w.sleep(time.Second)
+	restoreInfos()
+	w.waitUntil("the servers have exited", func() bool {
+		return !slices.ContainsFunc(w.servers, func(s *server) bool { return !s.process.IsKilled() })
+	})
+	frontier := w.servers[0].cache.GetFrontier().Get(kv.KeySpace)
+	if kv.SubtractDuration(frontier, outageDuration/2) > oldFrontier { // frames from before the outage may have been in flight
+		w.fail("violation of a rollback (no cache outlives it) at %v: a frontier has risen from %d to %d", w.PeekTime(), oldFrontier, frontier)
+	}
+	w.isRolledBack = false
+	for _, s := range w.servers {
+		s.start()
+	}
 }
 
 func (w *world) stopAndCopyNodes() {

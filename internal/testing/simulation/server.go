@@ -31,11 +31,12 @@ type server struct {
 	flows     map[int]*batch.Flow // by client
 }
 
-func (w *world) newClient(process *machine.Process, address string) *kvclient.Client {
+func (w *world) newClient(process *machine.Process, address string, onRollback func(error)) *kvclient.Client {
 	logger := w.newLogger(address)
 	network := mesh.New(process, w.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
 	return kvclient.New(process, network, kvclient.Options{
 		Seeds: w.listNodeAddresses(), MaxPartItemCount: w.config.maxPartItemCount, MaxListedParticipantCount: w.config.maxPartItemCount, Logger: logger,
+		OnRollback: onRollback,
 	})
 }
 
@@ -48,7 +49,7 @@ func (s *server) start() {
 	s.address = fmt.Sprintf("server%d.%d", s.index, s.startCount)
 	s.process = w.NewProcess(s.address)
 	logger := w.newLogger(s.address)
-	store := &recordingStore{Store: w.newClient(s.process, s.address), world: w, name: s.address}
+	store := &recordingStore{Store: w.newClient(s.process, s.address, s.handleRollback), world: w, name: s.address}
 	s.store = store
 	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
 	cpu := &processors{world: w, process: s.process, count: min(choose(w, 1, 2, 4), w.config.maxWorkerCount)}
@@ -61,6 +62,14 @@ func (s *server) start() {
 	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
 	s.executor = mutation.NewExecutor(transactor, catalog, pool)
+}
+
+// handleRollback exits, as the server command does.
+func (s *server) handleRollback(err error) {
+	if !s.world.isRolledBack {
+		s.world.fail("%s stopped without a cause: %w", s.address, err)
+	}
+	s.process.Kill()
 }
 
 // getFlow returns the flow that the gateway of the current process would give a client.

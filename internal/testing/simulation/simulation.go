@@ -68,6 +68,8 @@ type world struct {
 	servers []*server
 	admin   *kvclient.Client
 	status  *wire.Status // the last that admin got
+	// isRolledBack is set while a scenario expects servers to exit.
+	isRolledBack bool
 	workload
 }
 
@@ -194,7 +196,7 @@ func (w *world) formCluster() {
 	for _, n := range w.nodes {
 		n.start()
 	}
-	w.admin = w.newClient(w.process, "admin")
+	w.admin = w.newClient(w.process, "admin", nil)
 	w.requireSuccess("bootstrap", w.admin.Bootstrap(uint32(w.config.replicationFactor), recoveryTimeout))
 	w.waitUntilReplicated()
 	var splitKeys [][]byte

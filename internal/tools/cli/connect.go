@@ -57,8 +57,8 @@ func (f *storageFlags) getTransportOptions(registerer prometheus.Registerer) (op
 }
 
 // connect returns a client, which the caller closes. It does not wait for a node to answer.
-// registerer may be nil.
-func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Registerer) (*kvclient.Client, error) {
+// registerer and onRollback may be nil.
+func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Registerer, onRollback func(error)) (*kvclient.Client, error) {
 	network, err := f.getTransportOptions(registerer)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Reg
 	if len(seeds) == 0 {
 		seeds = []string{defaultStorageAddress}
 	}
-	return kvclient.Dial(kvclient.Options{Seeds: seeds, Logger: GetLogger(command), Registerer: registerer}, network)
+	return kvclient.Dial(kvclient.Options{Seeds: seeds, Logger: GetLogger(command), Registerer: registerer, OnRollback: onRollback}, network)
 }
 
 // chooseCluster lets an argument among --join, --data-dir and --url override the variables of the others.
@@ -140,7 +140,7 @@ func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 		command.PreRunE = func(*cobra.Command, []string) error { return flags.chooseCluster(command, dataDirectory, serverURL) }
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if session.Client, err = flags.connect(command, nil); err != nil {
+		if session.Client, err = flags.connect(command, nil, nil); err != nil {
 			return err
 		}
 		defer session.Close()

@@ -117,7 +117,9 @@ func newServerCommand(options Options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			store, err := storage.connect(command, config.Registry)
+			// After a rollback the process exits without a drain, since it can answer no client.
+			results := make(chan error, 2)
+			store, err := storage.connect(command, config.Registry, func(err error) { results <- err })
 			if err != nil {
 				return err
 			}
@@ -132,7 +134,8 @@ func newServerCommand(options Options) *cobra.Command {
 				StorageAddresses: storage.joinAddresses, CertsDirectory: storage.certsDirectory,
 			})()
 			config.Logger.Info("serving clients", "url", running.GetURL())
-			return running.Run(command.Context())
+			go func() { results <- running.Run(command.Context()) }()
+			return <-results
 		},
 	}
 	flags.register(command)
