@@ -41,6 +41,7 @@ import (
 	"github.com/readset/readset/internal/server/redact"
 	"github.com/readset/readset/internal/server/runlog"
 	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/sweep"
 	"github.com/readset/readset/internal/server/typescript"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -162,16 +163,17 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	subqueryTableBytes := min(runMemoryBytes/8, scheduler.MaxSubqueryTableBytes)
 	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, RunMemoryBytes: runMemoryBytes - subqueryTableBytes, Registerer: metrics, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
+	s.folder = fold.New(fold.Config{
+		Store: config.Store, Cache: s.cache, Transactor: transactor, Registerer: config.Registry, Logger: config.Logger,
+		GetSchema: func(at kv.Stamp) (*schema.Schema, error) { return s.catalog.GetSchema(at) },
+	})
 	s.catalog = catalog.New(catalog.Config{
-		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
+		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp, FoldBacklog: s.folder.FoldBacklog,
 		EngineErr:           quickjs.CheckBinary(),
 		CheckServing:        func() error { return cmp.Or(s.checkNotStopping(), authenticator.CheckReady()) },
 		BindSystemFunctions: dashboard.BindFunctions,
 		MayReadIndex:        typescript.MayReadIndex,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
-	})
-	s.folder = fold.New(fold.Config{
-		Store: config.Store, Cache: s.cache, Transactor: transactor, GetSchema: s.catalog.GetSchema, Registerer: config.Registry, Logger: config.Logger,
 	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
@@ -223,7 +225,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	s.addRoutes()
 	s.addAdminEndpoints(config.AdminEndpoints)
 	s.addAdminEndpoints(logHistory.ListEndpoints())
-	s.addAdminEndpoints((&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).ListEndpoints())
+	s.addAdminEndpoints((&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog, Folder: s.folder}).ListEndpoints())
 	return s, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/admin"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/fold"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/schema"
@@ -46,8 +47,21 @@ type Service struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Catalog    *catalog.Catalog
+	Folder     *fold.Folder
 
 	streamCount atomic.Int64 // of change streams
+}
+
+// foldBacklog precedes a batch of writes to a table. That batch reports any error.
+func (s *Service) foldBacklog(tableName string) {
+	at := s.Store.GetNewestStamp()
+	current, err := s.Catalog.GetSchema(at)
+	if err != nil {
+		return
+	}
+	if target, err := current.FindTable(tableName); err == nil {
+		s.Folder.FoldBacklog(target, at.CatalogVersion)
+	}
 }
 
 // ListEndpoints returns the endpoints at the paths of this package.

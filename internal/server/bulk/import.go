@@ -87,6 +87,7 @@ func (s *Service) serveImport(request admin.Request) (any, error) {
 	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
 		return nil, function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
+	s.foldBacklog(parameters.Run.Table)
 	defer s.Transactor.Throttle.Acquire()()
 	result, err := mutation.NewCall(s.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (ImportResult, []kv.Pair, error) {
 		return s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)

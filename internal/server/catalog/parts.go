@@ -141,6 +141,9 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 	)
 	allowedCount.Store(max(1, progress.RowCount/backfillRowCount))
 	processBatch := func(part *storedPart) (canContinue bool) {
+		if s.FoldBacklog != nil && s.release != nil {
+			s.FoldBacklog(changed, s.current.version)
+		}
 		defer s.Transactor.Throttle.Acquire()()
 		if time.Now().After(deadline) || allowedCount.Add(-1) < 0 {
 			return false

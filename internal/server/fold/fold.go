@@ -35,8 +35,11 @@ const (
 	storageTimeout = 10 * time.Second
 )
 
-// errSuperseded means that the deltas, their slot or the catalog version have changed since the deltas were listed.
+// errSuperseded means that the deltas or their slot have changed since the deltas were listed.
 var errSuperseded = errors.New("superseded")
+
+// errCatalogReplaced ends a task, whose index may have been dropped. The transactor would retry kv.ErrCatalogChanged.
+var errCatalogReplaced = errors.New("the catalog version has been replaced")
 
 // Config holds the dependencies of a Folder. Registerer may be nil.
 type Config struct {
@@ -55,11 +58,15 @@ type Config struct {
 type Folder struct {
 	config      Config
 	foldedCount prometheus.Counter
+
+	mutex        sync.Mutex
+	tasks        map[string]*indexTask // by the prefix of the index
+	tasksVersion uint64                // the catalog version of tasks
 }
 
 // New returns a Folder.
 func New(config Config) *Folder {
-	return &Folder{config, promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+	return &Folder{config: config, foldedCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "readset_aggregate_deltas_folded_total", Help: "Deltas of aggregate indexes that this server has moved into totals.",
 	})}
 }
@@ -86,35 +93,58 @@ func (f *Folder) Run(ctx context.Context) {
 
 // maintainIndex returns when ctx or catalogVersion ends.
 func (f *Folder) maintainIndex(ctx context.Context, kind *aggregate.Kind, catalogVersion uint64) {
-	task := indexTask{Folder: f, kind: kind, catalogVersion: catalogVersion, snapshot: f.config.Cache.NewSnapshot()}
+	task := f.getTask(kind, catalogVersion)
 	for delay := rand.N(pollInterval); sleep(ctx, delay); {
-		at := f.config.Store.GetNewestStamp()
-		if at.CatalogVersion != catalogVersion {
+		switch hasMore, err := task.maintainSlots(ctx, func() (kv.Stamp, error) { return f.config.Store.GetNewestStamp(), nil }); {
+		case errors.Is(err, errCatalogReplaced):
 			return
-		}
-		delay = pollInterval
-		for slotIndex := range aggregate.SlotCount {
-			hasMore, err := task.maintainSlot(at, slotIndex)
-			if err != nil {
-				f.config.Logger.Debug("deltas were not folded", "index", kind.String(), "error", err)
-				delay = backoffDelay + rand.N(backoffDelay)
-				break
-			} else if hasMore {
-				delay = 0
-			}
+		case err != nil:
+			f.config.Logger.Debug("deltas were not folded", "index", kind.String(), "error", err)
+			delay = backoffDelay + rand.N(backoffDelay)
+		case hasMore:
+			delay = 0
+		default:
+			delay = pollInterval
 		}
 	}
 }
 
-// indexTask is the state of maintainIndex.
+// indexTask is the state of the folds of one index.
 type indexTask struct {
 	*Folder
 	kind           *aggregate.Kind
 	catalogVersion uint64
-	snapshot       *cache.Snapshot
+	// semaphore guards the fields below. A wait for a mutex would stop the virtual clock of a test.
+	semaphore chan struct{}
+	snapshot  *cache.Snapshot
 	// foldedCounts has the deltas of each slot's generation that this server has folded.
 	foldedCounts [aggregate.SlotCount]int
 	generations  [aggregate.SlotCount]uint32
+}
+
+// maintainSlots calls maintainSlot for each slot. It calls getStamp once no other caller is folding.
+func (t *indexTask) maintainSlots(ctx context.Context, getStamp func() (kv.Stamp, error)) (hasMore bool, _ error) {
+	select {
+	case t.semaphore <- struct{}{}:
+		defer func() { <-t.semaphore }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	at, err := getStamp()
+	if err != nil {
+		return false, err
+	}
+	if at.CatalogVersion != t.catalogVersion {
+		return false, errCatalogReplaced
+	}
+	for slotIndex := range aggregate.SlotCount {
+		slotHasMore, err := t.maintainSlot(at, slotIndex)
+		if err != nil {
+			return false, err
+		}
+		hasMore = hasMore || slotHasMore
+	}
+	return hasMore, nil
 }
 
 // maintainSlot folds some deltas of a slot, or advances it.
@@ -168,8 +198,8 @@ func (t *indexTask) listDeltas(at kv.Stamp, slotIndex int) (slot aggregate.Slot,
 
 func (t *indexTask) transact(body func(function.Snapshot) ([]kv.Pair, error)) error {
 	_, err := t.config.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		if at.CatalogVersion != t.catalogVersion { // which may have dropped the index
-			return nil, errSuperseded
+		if at.CatalogVersion != t.catalogVersion {
+			return nil, errCatalogReplaced
 		}
 		return body(snapshot)
 	})

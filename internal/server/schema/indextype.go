@@ -61,10 +61,16 @@ func (d Definition) FindTypedIndex() string {
 // ListAggregates returns the aggregate indexes that writes maintain.
 func (s *Schema) ListAggregates() (kinds []*aggregate.Kind) {
 	for _, table := range s.Tables {
-		for _, candidate := range slices.Concat(table.Indexes, cmp.Or(table.Change, &Change{}).NewIndexes) {
-			if kind, isAggregate := candidate.Kind.(*aggregate.Kind); isAggregate {
-				kinds = append(kinds, kind)
-			}
+		kinds = append(kinds, table.ListAggregates()...)
+	}
+	return kinds
+}
+
+// ListAggregates is Schema.ListAggregates for one table.
+func (t *Table) ListAggregates() (kinds []*aggregate.Kind) {
+	for _, candidate := range slices.Concat(t.Indexes, cmp.Or(t.Change, &Change{}).NewIndexes) {
+		if kind, isAggregate := candidate.Kind.(*aggregate.Kind); isAggregate {
+			kinds = append(kinds, kind)
 		}
 	}
 	return kinds
