@@ -5,8 +5,8 @@ import { spawn, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import type { IncomingMessage } from "node:http";
-import { get } from "node:https";
+import { createServer as createHttpServer, type IncomingMessage } from "node:http";
+import { get, request as requestHttps } from "node:https";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir, userInfo } from "node:os";
 import { dirname, join } from "node:path";
@@ -82,12 +82,13 @@ function sendRawRequest(port: number, request: string): Promise<string> {
   return text(socket);
 }
 
-/** Runs the proxy on loopback, in front of the cluster, and returns its URL. */
-async function startProxy(t: TestContext, { program, configuration, url }: ProxySetup): Promise<string> {
+/** Runs the proxy on loopback, in front of `serverUrls`, and returns its URL. */
+async function startProxy(t: TestContext, setup: ProxySetup, serverUrls = cluster.urls): Promise<string> {
+  const { program, configuration, url } = setup;
   const [port, file] = [await findFreePort(), join(directory, "proxy.conf")];
   const local = configuration
     .replace("0.0.0.0:443", `127.0.0.1:${port}`)
-    .replace(/10\.0\.0\.(\d):7411/g, (_, serverNumber) => new URL(cluster.urls[serverNumber - 1]!).host)
+    .replace(/10\.0\.0\.(\d):7411/g, (_, serverNumber) => new URL(serverUrls[serverNumber - 1]!).host)
     .replaceAll("/etc/readset/site.pem", certificateFile);
   const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path ${name};`);
   const nginxText = `daemon off; user ${userInfo().username}; pid nginx.pid; events {}
@@ -238,6 +239,37 @@ describe("proxies", { skip }, () => {
       await checkDashboard(t, url, setup);
     });
   }
+
+  test("nginx sends an HTTP action to another server only if the first has received nothing", async (t) => {
+    const bodies: string[] = [];
+    const server = createHttpServer((request, response) => {
+      void text(request).then((body) => {
+        bodies.push(`${request.method} ${request.url} ${body}`);
+        if (request.url === "/http/crash") response.destroy();
+        else response.end();
+      });
+    }).listen(0, "127.0.0.1");
+    t.after(() => server.close());
+    await once(server, "listening");
+    const liveUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const sendPut = async (url: string) => {
+      const sent = requestHttps(url, { method: "PUT", rejectUnauthorized: false, agent: false }).end("body");
+      const [response] = (await once(sent, "response")) as [IncomingMessage];
+      return response.resume().statusCode;
+    };
+    for (const [name, otherUrl] of [
+      ["running", liveUrl],
+      ["stopped", `http://127.0.0.1:${await findFreePort()}`],
+    ] as const) {
+      await t.test(`the other server is ${name}`, async (t) => {
+        const url = await startProxy(t, SETUPS[0]!, [otherUrl, liveUrl]);
+        for (const path of ["/http/a%2Fb", "/http/crash", "/http/crash", "/http/a%2Fb"]) {
+          assert.equal(await sendPut(url + path), path === "/http/crash" ? 502 : 200);
+          assert.deepEqual(bodies.splice(0), [`PUT ${path} body`]);
+        }
+      });
+    }
+  });
 
   // This test is the last, since the servers that it restarts end with it.
   test("WebSockets connect through nginx during and after a restart of each server in turn", async (t) => {
