@@ -73,7 +73,7 @@ func (f *boundFunction) GetActionPolicy() function.ActionPolicy { return f.polic
 
 // runAction returns when the action's context ends, even if the handler ignores that.
 func (f *boundFunction) runAction(call *function.Call) (function.Outcome, error) {
-	if err := call.Action.Host.AddMemory(len(call.Arguments)); err != nil {
+	if err := call.Action.Host.AddMemory(call.Action.Context, len(call.Arguments)); err != nil {
 		return function.Outcome{}, err
 	}
 	outcomes := make(chan function.Outcome, 1)
@@ -175,7 +175,8 @@ func (c *ActionContext) runQuery(name string, arguments []byte) (*patch.Subresul
 type CallOption struct{ idempotencyKey string }
 
 // IdempotencyKey makes a mutation commit once for key and the action's caller. For at least 7 days, a later call returns the
-// first result without running the mutation, whatever its arguments. An empty key has no effect.
+// first result without running the mutation. It fails if its arguments differ, except in a later attempt of the same job. An empty
+// key has no effect.
 func IdempotencyKey(key string) CallOption { return CallOption{key} }
 
 // RunMutation runs the mutation called name, in either language, as one transaction of the action's caller. It may be internal.

@@ -2,9 +2,8 @@ package action
 
 import (
 	"cmp"
+	"container/list"
 	"sync"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/budget"
@@ -18,8 +17,8 @@ const (
 	maxRunCount = 10_000
 	// baseBytes is the charge for the goroutines and the connection of a run.
 	baseBytes = 64 << 10
-	// startBytes is the charge for a run until it first reports its memory, or a Go function starts. It covers a VM.
-	startBytes = 1 << 20
+	// minStartBytes is the least charge for a run until it first reports its memory. It covers a small VM.
+	minStartBytes = 1 << 20
 	// maxStartingJobCount bounds the jobs of a function that have a lease but still wait for a processor. Further jobs stay
 	// in the queue, where they need no renewals and another server can take them.
 	maxStartingJobCount = 256
@@ -43,6 +42,9 @@ type admission struct {
 	total      usage
 	byFunction map[string]usage
 	byCaller   map[budget.CallerKey]usage
+	// See growth.go.
+	waiters       list.List    // of *waiter, oldest first
+	overdraftRoot *Reservation // nil unless total exceeds limitBytes
 }
 
 func (a *admission) initialize(limitBytes int) {
@@ -61,8 +63,13 @@ func (a *admission) getUsage() usage {
 	return a.total
 }
 
-// countAdmissible returns how many more runs a holder of held may start. It requires the mutex.
-func (a *admission) countAdmissible(held usage, share int) int {
+// getStartBytes returns the charge for a run of callee until it first reports its memory. An idle server always admits that charge.
+func (a *admission) getStartBytes(callee function.Function) int {
+	return min(max(minStartBytes, baseBytes+function.EstimateStartBytes(callee)), a.limitBytes/2)
+}
+
+// countAdmissible returns how many more runs of startBytes a holder of held may start. It requires the mutex.
+func (a *admission) countAdmissible(held usage, share, startBytes int) int {
 	byCount := (share*(maxRunCount-a.total.runCount) - held.runCount) / (share + 1)
 	byBytes := (share*(a.limitBytes-a.total.byteCount) - held.byteCount) / ((share + 1) * startBytes)
 	return max(0, min(byCount, byBytes))
@@ -71,6 +78,7 @@ func (a *admission) countAdmissible(held usage, share int) int {
 // addUsage requires the mutex.
 func (a *admission) addUsage(holder *Reservation, change usage) {
 	holder.held, a.total = holder.held.add(change), a.total.add(change)
+	holder.root.treeBytes += change.byteCount
 	addToEntry(a.byFunction, holder.functionName, change)
 	addToEntry(a.byCaller, holder.caller, change)
 }
@@ -92,62 +100,71 @@ type Reservation struct {
 	functionName string
 	caller       budget.CallerKey
 
-	held usage // zero after Release; the mutex of admission guards it
+	parent *Reservation // of the action that has called this one, or nil
+	root   *Reservation // the outermost of those, or this one
+
+	// The mutex of admission guards these.
+	held       usage // zero after Release
+	childCount int
+	treeBytes  int // of a root and all its descendants
 }
 
-// CountAdmissibleJobs returns how many jobs of a function ReserveForJob would accept now.
-func (r *Runner) CountAdmissibleJobs(functionName string) int {
-	r.admission.mutex.Lock()
-	defer r.admission.mutex.Unlock()
-	held := r.admission.byFunction[functionName]
-	return max(0, min(r.admission.countAdmissible(held, functionShare), maxStartingJobCount-held.startingCount))
+// CountAdmissibleJobs returns how many jobs of callee, which is called functionName, ReserveForJob would accept now.
+func (r *Runner) CountAdmissibleJobs(functionName string, callee function.Function) int {
+	a := &r.admission
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	held := a.byFunction[functionName]
+	return max(0, min(a.countAdmissible(held, functionShare, a.getStartBytes(callee)), maxStartingJobCount-held.startingCount))
 }
 
 // ReserveForJob returns a Reservation, which the caller must release, or nil if there is no capacity.
-func (r *Runner) ReserveForJob(functionName string) *Reservation {
-	if r.CountAdmissibleJobs(functionName) == 0 {
+func (r *Runner) ReserveForJob(functionName string, callee function.Function) *Reservation {
+	if r.CountAdmissibleJobs(functionName, callee) == 0 {
 		return nil
 	}
-	reservation, _ := r.reserve(functionName, budget.CallerKey{}) // nil after an error
+	reservation, _ := r.reserve(functionName, callee, budget.CallerKey{}) // nil after an error
 	return reservation
 }
 
 // reserve returns a retryable *function.Error if there is no capacity. caller is zero for a job.
-func (r *Runner) reserve(functionName string, caller budget.CallerKey) (*Reservation, error) {
+func (r *Runner) reserve(functionName string, callee function.Function, caller budget.CallerKey) (*Reservation, error) {
 	a := &r.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	switch {
-	case a.isClosed:
+	if a.isClosed {
 		return nil, function.NewError(errorcode.Unavailable, "the server is shutting down; the action did not start")
-	case a.countAdmissible(a.byFunction[functionName], functionShare) == 0:
+	}
+	reservation, startBytes := &Reservation{runner: r, functionName: functionName, caller: caller}, a.getStartBytes(callee)
+	switch {
+	case !a.isWithinFunctionShare(reservation, startBytes):
 		return nil, function.NewError(errorcode.Overloaded, "%d actions are running on this server, %d of them %s; the action did not start",
 			a.total.runCount, a.byFunction[functionName].runCount, functionName)
-	case caller != (budget.CallerKey{}) && a.countAdmissible(a.byCaller[caller], callerShare) == 0:
+	case !a.isWithinCallerShare(reservation, startBytes):
 		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; the action did not start", a.byCaller[caller].runCount)
 	}
-	reservation := &Reservation{runner: r, functionName: functionName, caller: caller}
-	a.addUsage(reservation, usage{1, startBytes, 1})
-	r.runs.Add(1)
+	reservation.root = reservation
+	a.admit(reservation, startBytes)
 	return reservation, nil
 }
 
-// AddMemory implements function.ActionHost.
-func (s *Reservation) AddMemory(byteCount int) error {
-	a := &s.runner.admission
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if s.held.runCount == 0 {
-		return errEnded
+// isWithinFunctionShare requires the mutex.
+func (a *admission) isWithinFunctionShare(s *Reservation, startBytes int) bool {
+	return a.countAdmissible(a.byFunction[s.functionName], functionShare, startBytes) > 0
+}
+
+// isWithinCallerShare requires the mutex.
+func (a *admission) isWithinCallerShare(s *Reservation, startBytes int) bool {
+	return s.caller == (budget.CallerKey{}) || a.countAdmissible(a.byCaller[s.caller], callerShare, startBytes) > 0
+}
+
+// admit requires the mutex.
+func (a *admission) admit(s *Reservation, startBytes int) {
+	a.addUsage(s, usage{1, startBytes, 1})
+	s.runner.runs.Add(1)
+	if s.parent != nil {
+		s.parent.childCount++
 	}
-	if s.held.startingCount > 0 {
-		byteCount += baseBytes - startBytes
-	}
-	if byteCount > 0 && a.total.byteCount+byteCount > a.limitBytes {
-		return function.NewError(errorcode.Overloaded, "the actions of this server have used up their memory of %s", humanize.IBytes(uint64(a.limitBytes)))
-	}
-	a.addUsage(s, usage{byteCount: byteCount, startingCount: -s.held.startingCount})
-	return nil
 }
 
 // Release frees the capacity. It does nothing if s is nil or released.
@@ -158,8 +175,13 @@ func (s *Reservation) Release() {
 	a := &s.runner.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if s.held.runCount > 0 {
-		a.addUsage(s, usage{-s.held.runCount, -s.held.byteCount, -s.held.startingCount})
-		s.runner.runs.Done()
+	if s.held.runCount == 0 {
+		return
 	}
+	a.addUsage(s, usage{-s.held.runCount, -s.held.byteCount, -s.held.startingCount})
+	if s.parent != nil {
+		s.parent.childCount--
+	}
+	a.serveWaiters()
+	s.runner.runs.Done()
 }

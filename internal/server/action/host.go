@@ -25,8 +25,17 @@ import (
 // maxDepth limits the nesting of actions that call actions.
 const maxDepth = 8
 
-// callRetries repeats a call of an action through a failover, as a client does.
-var callRetries = retry.Policy{Timeout: time.Minute, IsTransient: func(err error) bool { return function.ToError(err).Code.IsRetryable() }}
+// callRetryTimeout is how long a call of an action is repeated through a failover, as a client's is.
+const callRetryTimeout = time.Minute
+
+// errReplaced interrupts a job whose server lacks the code of its next call.
+var errReplaced = function.NewError(errorcode.OutcomeUnknown, "a deploy has replaced the Go version of the server while the action was running; it may have had effects")
+
+// runTree is what a run shares with the actions that it calls.
+type runTree struct {
+	cancel  context.CancelCauseFunc // ends the outermost run
+	keyUses keyUses                 // only for a job
+}
 
 // runHost implements function.ActionHost.
 type runHost struct {
@@ -34,15 +43,22 @@ type runHost struct {
 	*Reservation
 	ctx         context.Context
 	request     Request
+	tree        *runTree
 	hasComputed bool // only the goroutine of the run uses it
 }
 
-// retryCall repeats attempt by callRetries, and returns the error of the last attempt, or nil.
-func (h *runHost) retryCall(attempt func() error) (lastFailure *function.Error) {
+// retryCall repeats attempt while its error is retryable, and returns the error of the last attempt, or nil. attempt needs the
+// function called name, unless that is empty. If this server lacks that function, no retry can succeed, and a job moves to another server.
+func (h *runHost) retryCall(name string, attempt func() error) (lastFailure *function.Error) {
 	if err := context.Cause(h.ctx); err != nil {
 		return function.ToError(err)
 	}
-	_ = callRetries.Run(h.ctx, func() error { // lastFailure is its error without the wrapping
+	lacksFunction := false
+	policy := retry.Policy{Timeout: callRetryTimeout, IsTransient: func(error) bool {
+		lacksFunction = lastFailure.Code.IsRetryable() && h.Catalog.LacksFunction(h.Store.GetNewestStamp(), name)
+		return lastFailure.Code.IsRetryable() && !lacksFunction
+	}}
+	_ = policy.Run(h.ctx, func() error { // lastFailure is its error without the wrapping
 		lastFailure = nil
 		err := attempt()
 		if err != nil {
@@ -50,6 +66,9 @@ func (h *runHost) retryCall(attempt func() error) (lastFailure *function.Error) 
 		}
 		return err
 	})
+	if lacksFunction && h.request.JobID != "" {
+		h.tree.cancel(errReplaced)
+	}
 	return lastFailure
 }
 
@@ -65,7 +84,7 @@ func (h *runHost) call(name string, arguments []byte, attempt func(arguments []b
 		arguments = []byte("{}")
 	}
 	var thrown *function.Error
-	lastFailure := h.retryCall(func() (err error) {
+	lastFailure := h.retryCall(name, func() (err error) {
 		value, thrown, err = attempt(arguments)
 		return err
 	})
@@ -97,13 +116,14 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 	request := mutation.Request{
 		Function: name, Identity: h.request.Principal.Identity, IsAdmin: true, ID: uuid.MustParse(protocol.NewRequestID()), Flow: h.request.Flow,
 	}
+	keyed := h.newKeyedCall(name, arguments, idempotencyKey)
 	var originals thrownErrors
 	request.Run = func(callee function.Function, call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {
 		call.Origin.RequestID = h.request.logID
-		if idempotencyKey == "" {
+		if keyed == nil {
 			outcome, err = callee.Run(call)
 		} else {
-			outcome, err = runOnce(listKeyHashes(&h.request, name, idempotencyKey, h.Store.GetClusterVersion()), callee, call, at)
+			outcome, err = keyed.runOnce(callee, call, at)
 		}
 		originals.addError(outcome.Thrown)
 		return outcome, err
@@ -129,24 +149,26 @@ func (h *runHost) RunAction(name string, arguments []byte) ([]byte, error) {
 	}
 	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
 		nested := h.request
-		nested.Function, nested.Arguments, nested.ID, nested.HTTP, nested.depth = name, arguments, "", nil, nested.depth+1
+		nested.Function, nested.Arguments, nested.ID, nested.HTTP = name, arguments, "", nil
+		nested.parent, nested.depth = h, nested.depth+1
 		outcome, err := h.Runner.call(h.ctx, nested, true)
 		return outcome.Value, outcome.Thrown, err
 	})
 }
 
 func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, _ error) {
-	return changeJobs(h, func(session *table.Session, program function.Program) (string, error) {
+	return changeJobs(h, name, func(session *table.Session, program function.Program) (string, error) {
 		return session.Schedule(program, name, arguments, dueTime)
 	})
 }
 
 func (h *runHost) Cancel(jobID string) (hasExisted bool, _ error) {
-	return changeJobs(h, func(session *table.Session, _ function.Program) (bool, error) { return session.Cancel(jobID) })
+	return changeJobs(h, "", func(session *table.Session, _ function.Program) (bool, error) { return session.Cancel(jobID) })
 }
 
 // changeJobs commits what change writes, at most once, and returns the result of the run of change that has committed.
-func changeJobs[Result any](h *runHost, change func(*table.Session, function.Program) (Result, error)) (result Result, _ error) {
+// name is as in retryCall.
+func changeJobs[Result any](h *runHost, name string, change func(*table.Session, function.Program) (Result, error)) (result Result, _ error) {
 	call := function.Call{WallClock: h.GetTime()}
 	rand.Read(call.Seed[:])
 	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (result Result, _ []kv.Pair, _ error) {
@@ -160,7 +182,7 @@ func changeJobs[Result any](h *runHost, change func(*table.Session, function.Pro
 		outcome, err := session.Finish(nil, nil)
 		return result, outcome.Writes, cmp.Or(err, changeErr)
 	})
-	failure := h.retryCall(func() (err error) {
+	failure := h.retryCall(name, func() (err error) {
 		result, err = transaction.Commit(storageTimeout)
 		if errors.Is(err, kv.ErrOutcomeUnknown) {
 			return function.NewError(errorcode.OutcomeUnknown, "the job may have been scheduled or canceled")

@@ -39,11 +39,17 @@ const storageTimeout = 10 * time.Second
 // ErrInterrupted is what an action throws if its server stops before the action has ended.
 var ErrInterrupted = function.NewError(errorcode.OutcomeUnknown, "the server stopped while the action was running; it may have had effects")
 
+// Catalog is a function.Catalog that knows which functions this server cannot run.
+type Catalog interface {
+	function.Catalog
+	LacksFunction(at kv.Stamp, name string) bool
+}
+
 // Config holds the dependencies of a Runner. Registerer may be nil.
 type Config struct {
 	Store       kv.Store
 	Cache       *cache.Cache
-	Catalog     function.Catalog
+	Catalog     Catalog
 	Scheduler   *scheduler.Scheduler
 	Executor    *mutation.Executor
 	Transactor  *mutation.Transactor
@@ -110,8 +116,9 @@ type Request struct {
 	// IdentityErr, if set, is why the server refuses Principal. It does not apply to an HTTP action that AllowsAnonymous.
 	IdentityErr error
 
-	depth int // the number of actions that have called this one
-	logID logID
+	parent *runHost // of the action that has called this one, or nil
+	depth  int      // the number of actions that have called this one
+	logID  logID
 }
 
 // logID is the request id in the log lines of an action, and of the mutations and actions that it calls.
@@ -126,7 +133,8 @@ func (r *Request) assignLogID() {
 	}
 }
 
-// Call runs the action that request names. After an error, which is a *function.Error, this call has not started it.
+// Call runs the action that request names. After an error, which is a *function.Error, this call has not started it. Nor has
+// any other with its ID, nor will any, unless the code is retryable or errorcode.RequestExpired.
 // Every later failure is Outcome.Thrown.
 func (r *Runner) Call(request Request) (function.Outcome, error) {
 	return r.call(r.lifetime, request, request.Principal.IsAdmin)
@@ -139,20 +147,23 @@ func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool)
 	}
 	callee, err := r.findCallee(at, &request, allowsInternal)
 	if err != nil {
-		return function.Outcome{}, function.ToStorageError(err)
+		return function.Outcome{}, r.confirmRefusal(at, &request, function.ToStorageError(err))
 	}
-	reservation, err := r.reserve(request.Function, request.Caller)
+	var reservation *Reservation
+	if request.parent == nil {
+		reservation, err = r.reserve(request.Function, callee, request.Caller)
+	} else {
+		reservation, err = request.parent.reserveNested(ctx, request.Function, callee)
+	}
 	if err != nil {
-		return function.Outcome{}, err
+		return function.Outcome{}, r.confirmRefusal(at, &request, function.ToError(err))
 	}
 	defer reservation.Release()
-	if limit := function.GetRateLimit(callee); limit != nil && !allowsInternal {
-		err = r.chargeCaller(limit, &request)
+	var limit *function.RateLimit
+	if !allowsInternal {
+		limit = function.GetRateLimit(callee)
 	}
-	if err == nil {
-		err = r.recordStart(at, &request)
-	}
-	if err != nil {
+	if err := r.commitStart(at, &request, limit); err != nil {
 		return function.Outcome{}, err
 	}
 	request.assignLogID()
@@ -208,22 +219,26 @@ func (s *Reservation) Run(ctx context.Context, callee function.Function, at kv.S
 	if request.Flow == nil {
 		request.Flow = &s.runner.jobFlow
 	}
+	host := &runHost{Runner: s.runner, Reservation: s, ctx: ctx, request: request, tree: &runTree{cancel: cancel}}
+	if request.parent != nil {
+		host.tree = request.parent.tree
+	}
 	call := &function.Call{
 		Arguments: request.Arguments, Identity: request.Principal.Identity, Snapshot: recentSnapshot{s.runner.Cache, at},
 		Origin: function.Origin{Logger: s.runner.Logger, Function: request.Function, RequestID: request.logID},
-		Action: &function.ActionCall{
-			Context: ctx, Host: &runHost{Runner: s.runner, Reservation: s, ctx: ctx, request: request},
-			JobID: request.JobID, HTTP: request.HTTP,
-		},
+		Action: &function.ActionCall{Context: ctx, Host: host, JobID: request.JobID, HTTP: request.HTTP},
 	}
 	rand.Read(call.Seed[:])
 	startTime := time.Now()
 	outcome, err := callee.Run(call)
+	if errors.Is(context.Cause(ctx), errReplaced) { // even if the handler has caught the error of its call
+		err = errReplaced
+	}
 	if err != nil {
 		outcome = function.Outcome{Thrown: function.ToError(err)}
 	}
 	if thrown := outcome.Thrown; thrown != nil {
-		outcome.Thrown = finalizeError(thrown, context.Cause(ctx))
+		outcome.Thrown = finalizeError(thrown, cmp.Or(context.Cause(ctx), context.Cause(s.runner.lifetime)))
 	}
 	s.runner.Monitor.GetMeter(request.Function, callee.Kind()).Record(call, &outcome, nil, time.Since(startTime))
 	return outcome
@@ -232,13 +247,20 @@ func (s *Reservation) Run(ctx context.Context, callee function.Function, at kv.S
 var errEnded = function.NewUsageError("the action has ended")
 
 // finalizeError returns the error of an action that has started, and whose context has ended with cause unless that is nil.
-// No code but that of ErrInterrupted may invite a retry.
+// Its code is never that of a refusal, which a callee may have thrown. Only an interruption by the server has errorcode.OutcomeUnknown.
 func finalizeError(thrown *function.Error, cause error) *function.Error {
 	if failure, isFailure := errors.AsType[*function.Error](cause); isFailure {
 		return failure
 	}
-	if thrown.Code.IsRetryable() {
+	switch thrown.Code {
+	case errorcode.FunctionError, errorcode.FunctionTimeout, errorcode.LimitExceeded:
+		return thrown
+	default:
 		return &function.Error{Code: errorcode.FunctionError, Message: "the action failed: " + thrown.Message, Detail: thrown.Detail}
 	}
-	return thrown
+}
+
+// IsInterruption reports whether thrown, which may be nil, means that the server could not finish the run, though another may.
+func IsInterruption(thrown *function.Error) bool {
+	return thrown != nil && thrown.Code == errorcode.OutcomeUnknown
 }

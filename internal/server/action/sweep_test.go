@@ -31,7 +31,8 @@ func TestResultOfAnIdempotencyKeyLastsForOnePeriodAndIsThenDeleted(t *testing.T)
 		previousCount := callee.RunCount.Load()
 		_, err := sweeper.Transactor.Transact(time.Minute, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 			at.Timestamp = kv.SubtractDuration(at.Timestamp, time.Duration(ageCount)*idempotencyPeriod)
-			outcome, err := runOnce(listKeyHashes(&Request{}, "", key, clusterversion.Latest), callee, &function.Call{Snapshot: snapshot}, at)
+			keyed := keyedCall{hashes: listKeyHashes(&Request{}, "", key, clusterversion.Latest), version: clusterversion.Latest}
+			outcome, err := keyed.runOnce(callee, &function.Call{Snapshot: snapshot}, at)
 			return outcome.Writes, err
 		})
 		require.NoError(t, err)

@@ -155,6 +155,22 @@ func (c *Catalog) CheckReady() error {
 	return c.describeWaiting(loaded.record)
 }
 
+// LacksFunction reports whether the function called name needs Go code at the stamp that this server does not have. It reports
+// false if that catalog version cannot be read.
+func (c *Catalog) LacksFunction(at kv.Stamp, name string) bool {
+	loaded, err := c.getProgram(at)
+	return err == nil && loaded.lacksFunction(name)
+}
+
+// CheckGoCode returns a retryable error unless this server has the Go code that any function may need at the stamp.
+func (c *Catalog) CheckGoCode(at kv.Stamp) error {
+	loaded, err := c.getProgram(at)
+	if err == nil && (loaded.lacksGoCode || loaded.goFunctions == nil && len(loaded.record.Active.Go.Functions) > 0) {
+		return function.NewError(errorcode.Unavailable, "this server does not have Go app version %q; use another server", loaded.record.Active.Go.Version)
+	}
+	return err
+}
+
 func (c *Catalog) findProgram(version uint64) *program {
 	for _, loaded := range *c.programs.Load() {
 		if loaded.version == version {
@@ -245,11 +261,17 @@ type program struct {
 	systemFunctions map[string]function.Function
 }
 
+// lacksFunction reports whether the function called name is deployed, but needs Go code that this server does not have.
+func (p *program) lacksFunction(name string) bool {
+	active := &p.record.Active
+	return p.goFunctions == nil && active.Go.hasFunction(name) || p.lacksGoCode && active.TypeScript.hasFunction(name)
+}
+
 func (p *program) FindFunction(name string) (function.Function, error) {
-	switch isGo := p.record.Active.Go.hasFunction(name); {
-	case isGo && p.goFunctions != nil:
+	switch {
+	case p.goFunctions != nil && p.record.Active.Go.hasFunction(name):
 		return p.goFunctions.FindFunction(name)
-	case isGo || p.lacksGoCode && p.record.Active.TypeScript.hasFunction(name):
+	case p.lacksFunction(name):
 		// Running other code than the catalog names would give two results for one label. The writes
 		// of a TypeScript function run Go code too.
 		return nil, function.NewError(errorcode.Unavailable,

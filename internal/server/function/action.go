@@ -32,7 +32,7 @@ type ActionCall struct {
 type ActionHost interface {
 	RunQuery(name string, arguments []byte) ([]byte, error)
 	// RunMutation runs one transaction. If a call with the same idempotencyKey, unless that is empty, has committed before,
-	// RunMutation returns the result of that call instead.
+	// RunMutation returns the result of that call instead, or fails if that call had other arguments.
 	RunMutation(name string, arguments []byte, idempotencyKey string) ([]byte, error)
 	RunAction(name string, arguments []byte) ([]byte, error)
 	// Schedule and Cancel each commit a transaction.
@@ -41,11 +41,27 @@ type ActionHost interface {
 	GetTime() time.Time
 	// NewHTTPClient returns a client with the limits of outgoing requests. The caller may change its fields.
 	NewHTTPClient() *http.Client
-	// AddMemory charges the run for more memory, or for less if byteCount is negative. The end of the run releases all of it.
-	AddMemory(byteCount int) error
+	// AddMemory charges the run for more memory, or for less if byteCount is negative. The end of the run releases all of it. While other
+	// runs hold the memory it waits, until ctx ends, so the caller must not hold a processor.
+	AddMemory(ctx context.Context, byteCount int) error
+	// TryAddMemory is AddMemory, but reports false instead of waiting or failing.
+	TryAddMemory(byteCount int) bool
 	// AcquireProcessor waits until the run may compute. The run calls ReleaseProcessor before each wait, and at its end.
 	AcquireProcessor() error
 	ReleaseProcessor()
+}
+
+// StartMemoryEstimator is a Function whose run needs memory before its handler starts.
+type StartMemoryEstimator interface {
+	EstimateStartBytes() int
+}
+
+// EstimateStartBytes returns 0 unless callee is a StartMemoryEstimator.
+func EstimateStartBytes(callee Function) int {
+	if estimator, isEstimator := callee.(StartMemoryEstimator); isEstimator {
+		return estimator.EstimateStartBytes()
+	}
+	return 0
 }
 
 // ActionPolicy is what an action declares about its runs. A field that is 0 takes its default.

@@ -3,25 +3,30 @@ package job
 import (
 	"context"
 	"time"
+
+	"github.com/readset/readset/internal/server/function"
 )
 
 // capacityCheckInterval is how often a backlog looks for free capacity.
 const capacityCheckInterval = 20 * time.Millisecond
 
 // noCapacityError means that this server runs as many actions of a function as it can, or that actions are paused.
-type noCapacityError struct{ functionName string }
+type noCapacityError struct {
+	functionName string
+	callee       function.Function
+}
 
 func (e noCapacityError) Error() string { return "no capacity for another run of " + e.functionName }
 
 // addToBacklog keeps the claimed key until its action has capacity. Each function has a backlog of its own, so the jobs of a
 // service that hangs hold up neither the scan nor other functions. The job stays due, so a standby with capacity takes over.
-func (r *Runner) addToBacklog(ctx context.Context, functionName string, key []byte) {
+func (r *Runner) addToBacklog(ctx context.Context, shortage noCapacityError, key []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	keys, isDraining := r.backlogs[functionName]
-	r.backlogs[functionName] = append(keys, key)
+	keys, isDraining := r.backlogs[shortage.functionName]
+	r.backlogs[shortage.functionName] = append(keys, key)
 	if !isDraining {
-		r.tasks.Go(func() { r.drainBacklog(ctx, functionName) })
+		r.tasks.Go(func() { r.drainBacklog(ctx, shortage.functionName, shortage.callee) })
 	}
 }
 
@@ -39,14 +44,14 @@ func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]b
 	return keys[:count:count], true
 }
 
-func (r *Runner) drainBacklog(ctx context.Context, functionName string) {
+func (r *Runner) drainBacklog(ctx context.Context, functionName string, callee function.Function) {
 	for ctx.Err() == nil {
 		time.Sleep(capacityCheckInterval)
 		if !r.isPauseOver() {
 			time.Sleep(maintenanceInterval)
 			continue
 		}
-		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissibleJobs(functionName))
+		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissibleJobs(functionName, callee))
 		if !exists {
 			return
 		}

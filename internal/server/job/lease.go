@@ -50,9 +50,12 @@ type lease struct {
 
 // listLeaseWrites leases the job, unless another run of its recurring action is in progress, or its lease has expired repeatedly.
 func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, snapshot function.Snapshot, at kv.Stamp) (change jobChange, writes []kv.Pair, _ error) {
+	if err := a.Catalog.CheckGoCode(at); err != nil { // the action may call any function
+		return change, nil, err
+	}
 	arePaused, err := a.areActionsPaused(at)
 	if arePaused {
-		return change, nil, cmp.Or[error](err, noCapacityError{a.job.Function})
+		return change, nil, cmp.Or[error](err, noCapacityError{a.job.Function, callee})
 	}
 	runs, err := loadRuns(snapshot, a.job)
 	if err != nil {
@@ -80,10 +83,10 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 		}
 	}
 	if a.reservation == nil {
-		a.reservation = a.Actions.ReserveForJob(leased.Function)
+		a.reservation = a.Actions.ReserveForJob(leased.Function, callee)
 	}
 	if a.reservation == nil {
-		return change, nil, noCapacityError{leased.Function}
+		return change, nil, noCapacityError{leased.Function, callee}
 	}
 	leased.State, leased.DueTime, leased.LeaseID = jobstore.Running, a.getTime().Add(a.LeaseDuration), [16]byte(a.seed[:])
 	change.lease = &lease{Runner: a.Runner, reservation: a.reservation, job: leased, callee: callee, arguments: arguments, at: at}
@@ -124,17 +127,17 @@ func (l *lease) run(ctx context.Context) {
 		l.Logger.Warn("could not store the outcome of a scheduled action, which will run again", "function", l.job.Function, "id", l.job.ID, "error", err)
 	case thrown == nil:
 		l.outcomes.WithLabelValues(string(outcomeCommitted)).Inc()
-	case thrown != action.ErrInterrupted:
+	case !action.IsInterruption(thrown):
 		l.outcomes.WithLabelValues(string(l.logFailure(function.Action, next))).Inc()
 	}
 }
 
 // deriveOutcome returns the job after an attempt that has thrown thrown, or has succeeded if that is nil.
 func (l *lease) deriveOutcome(job jobstore.Job, thrown *function.Error, now time.Time) *jobstore.Job {
-	switch thrown {
-	case nil:
+	switch {
+	case thrown == nil:
 		return nil
-	case action.ErrInterrupted:
+	case action.IsInterruption(thrown):
 		job.DueTime, job.LeaseID = now, [16]byte{}
 		return &job
 	}

@@ -65,6 +65,8 @@ type Catalog interface {
 	function.Catalog
 	ListFunctions(at kv.Stamp) ([]string, error)
 	CheckLoaded(at kv.Stamp) error
+	CheckReady() error
+	CheckGoCode(at kv.Stamp) error
 	GetScheduleVersion(at kv.Stamp, job recurrence.Declaration) (uint64, error)
 }
 
@@ -176,6 +178,10 @@ func (r *Runner) Run(ctx context.Context) {
 
 // dispatchPage starts the due jobs of one page, and raises lowestKey beyond them.
 func (r *Runner) dispatchPage(ctx context.Context) error {
+	if r.Catalog.CheckReady() != nil { // a server that waits for a deploy changes nothing
+		r.nextLook = time.Now().Add(standbyLookInterval)
+		return nil
+	}
 	if r.skipLeaderlessRegion() {
 		return nil
 	}
@@ -268,7 +274,7 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool 
 			<-r.slots
 		}
 		if shortage, lacksCapacity := errors.AsType[noCapacityError](err); lacksCapacity {
-			r.addToBacklog(ctx, shortage.functionName, key)
+			r.addToBacklog(ctx, shortage, key)
 			return
 		}
 		r.recordOutcome(key, wasLocked, result, err)

@@ -37,6 +37,8 @@ func (a *testApp) GetProgram(kv.Stamp) (function.Program, error)  { return a, ni
 func (a *testApp) FindFunction(string) (function.Function, error) { return a, nil }
 func (a *testApp) ListRecurrences() []recurrence.Declaration      { return *a.declarations.Load() }
 func (*testApp) ListFunctions(kv.Stamp) ([]string, error)         { return []string{"insert"}, nil }
+func (*testApp) CheckReady() error                                { return nil }
+func (*testApp) CheckGoCode(kv.Stamp) error                       { return nil }
 func (*testApp) CheckLoaded(kv.Stamp) error                       { return nil }
 
 func (*testApp) GetScheduleVersion(at kv.Stamp, _ recurrence.Declaration) (uint64, error) {

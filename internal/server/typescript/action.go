@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,9 +23,10 @@ const snapshotLifetime = 2 * time.Second
 // actionRun is the state of one run of an action. Only the goroutine of the run uses it.
 type actionRun struct {
 	*function.ActionCall
-	startTime    time.Time
-	hasProcessor bool
-	vmBytes      int // charged to the host
+	startTime         time.Time
+	hasProcessor      bool
+	vmBytes           int // charged to the host
+	abortedFetchCount int // by the end of the handler
 
 	calls       map[int]*actionCall // by id, until they are settled
 	lastCallID  int
@@ -66,6 +68,9 @@ func parseActionPolicy(text []byte) (policy function.ActionPolicy, _ error) {
 func (f *boundFunction) GetActionPolicy() function.ActionPolicy {
 	return f.module.functions[f.index].policy
 }
+
+// EstimateStartBytes implements function.StartMemoryEstimator. A VM starts with a heap and a snapshot of it.
+func (f *boundFunction) EstimateStartBytes() int { return 2 * f.module.heapBytes }
 
 func (i *instance) installActionRuntime(bytecode quickjs.Bytecode) (err error) {
 	if i.actionRuntime, err = i.vm.Evaluate(bytecode); err != nil {
@@ -118,7 +123,8 @@ func (f *boundFunction) runAction(call *function.Call) (function.Outcome, error)
 		defer state.releaseProcessor()
 		return f.runInInstance(call, state)
 	}()
-	if abortedCount := state.finishCalls(); abortedCount > 0 && outcome.Value != nil {
+	state.finishCalls()
+	if state.abortedFetchCount > 0 && outcome.Value != nil {
 		f.program.code.logger.Warn("an action returned while a fetch was in progress, which was aborted; is an await missing?", "function", f.name)
 	}
 	return outcome, err
@@ -137,8 +143,41 @@ func (a *actionRun) releaseProcessor() {
 	}
 }
 
+// yieldProcessor calls wait while other runs may compute.
+func (i *instance) yieldProcessor(wait func()) (err error) {
+	i.vm.Suspend(func() {
+		i.action.releaseProcessor()
+		wait()
+		err = i.action.acquireProcessor()
+	})
+	return err
+}
+
+// addMemory is function.ActionHost.AddMemory for the goroutine of the run.
+func (i *instance) addMemory(byteCount int) (err error) {
+	a := i.action
+	if a.Host.TryAddMemory(byteCount) {
+		return nil
+	}
+	yieldErr := i.yieldProcessor(func() { err = a.Host.AddMemory(a.Context, byteCount) })
+	return cmp.Or(yieldErr, err)
+}
+
+// chargeVM charges the run for the current size of its VM.
+func (i *instance) chargeVM() error {
+	residentBytes := i.vm.GetResidentBytes()
+	if err := i.addMemory(residentBytes - i.action.vmBytes); err != nil {
+		return err
+	}
+	i.action.vmBytes = residentBytes
+	return nil
+}
+
 // callActionHandler is callHandler for a function with effects.
 func (i *instance) callActionHandler() ([]byte, error) {
+	if err := i.chargeVM(); err != nil {
+		return nil, err
+	}
 	if i.action.HTTP != nil {
 		return i.callRouteHandler()
 	}
@@ -160,11 +199,36 @@ func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value,
 			break
 		}
 		if !promise.IsPending() {
-			return i.vm.GetResult(promise)
+			return i.awaitRemainingCalls(promise)
 		}
 		err = i.handleNextEvent()
 	}
 	return quickjs.Undefined, err
+}
+
+// awaitRemainingCalls returns the result of the settled promise of a handler, once the calls that it has not awaited have completed.
+// Only the reactions to their failures still run, so that a failure which nothing handles fails the action.
+func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, error) {
+	for {
+		result, err := i.vm.GetResult(promise)
+		if err != nil || len(i.action.calls) == 0 {
+			return result, err
+		}
+		i.action.abortFetches()
+		completed, err := i.awaitCompletion(function.MaxActionTimeout)
+		switch {
+		case err != nil || completed == nil:
+		case completed.err == nil:
+			i.action.removeCall(completed)
+		default:
+			if err = i.settleCall(completed); err == nil {
+				err = i.vm.RunJobs()
+			}
+		}
+		if err != nil {
+			return quickjs.Undefined, err
+		}
+	}
 }
 
 // handleNextEvent runs a timer, or waits for the next timer or call. Each event yields the processor.
@@ -178,27 +242,25 @@ func (i *instance) handleNextEvent() error {
 	if math.IsInf(delayMs, 1) && len(a.calls) == 0 {
 		return quickjs.ErrPending
 	}
-	delay := time.Duration(min(delayMs, float64(function.MaxActionTimeout.Milliseconds())) * float64(time.Millisecond))
-	if untilDrop := snapshotLifetime - time.Since(a.startTime); untilDrop > 0 {
-		delay = min(delay, untilDrop)
-	} else {
-		i.vm.DropSnapshot()
-	}
-	residentBytes := i.vm.GetResidentBytes()
-	if err := a.Host.AddMemory(residentBytes - a.vmBytes); err != nil {
-		return err
-	}
-	a.vmBytes = residentBytes
-	var completed *actionCall
-	i.vm.Suspend(func() {
-		a.releaseProcessor()
-		completed = a.waitForCompletion(delay)
-		err = a.acquireProcessor()
-	})
+	completed, err := i.awaitCompletion(time.Duration(min(delayMs, float64(function.MaxActionTimeout.Milliseconds())) * float64(time.Millisecond)))
 	if err != nil || completed == nil {
 		return err
 	}
 	return i.settleCall(completed)
+}
+
+// awaitCompletion yields the processor for at most delay, and returns a call that has completed, or nil.
+func (i *instance) awaitCompletion(delay time.Duration) (completed *actionCall, _ error) {
+	if untilDrop := snapshotLifetime - time.Since(i.action.startTime); untilDrop > 0 {
+		delay = min(delay, untilDrop)
+	} else {
+		i.vm.DropSnapshot()
+	}
+	if err := i.chargeVM(); err != nil {
+		return nil, err
+	}
+	err := i.yieldProcessor(func() { completed = i.action.waitForCompletion(delay) })
+	return completed, err
 }
 
 // waitForCompletion returns nil after delay, or when the action's context ends.
@@ -214,20 +276,23 @@ func (a *actionRun) waitForCompletion(delay time.Duration) *actionCall {
 	return nil
 }
 
-// finishCalls aborts the requests that the action has not awaited, and returns their number. It waits for the other calls,
-// so a mutation is not lost for a missing await.
-func (a *actionRun) finishCalls() (abortedCount int) {
-	defer close(a.ended)
+// abortFetches aborts the requests that the action has not awaited.
+func (a *actionRun) abortFetches() {
 	for _, call := range a.calls {
 		if call.isFetch && !errors.Is(context.Cause(call.ctx), errAborted) {
-			abortedCount++
+			a.abortedFetchCount++
 			call.abort(errAborted)
 		}
 	}
+}
+
+// finishCalls waits for the calls that a failed run has left, so that its mutations do not outlast it.
+func (a *actionRun) finishCalls() {
+	defer close(a.ended)
+	a.abortFetches()
 	for len(a.calls) > 0 && a.Context.Err() == nil {
 		if completed := a.waitForCompletion(function.MaxActionTimeout); completed != nil {
-			delete(a.calls, completed.id)
+			a.removeCall(completed)
 		}
 	}
-	return abortedCount
 }

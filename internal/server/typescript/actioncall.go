@@ -44,7 +44,7 @@ type callHead struct {
 }
 
 func (c *actionCall) addMemory(byteCount int) error {
-	err := c.host.AddMemory(byteCount)
+	err := c.host.AddMemory(c.ctx, byteCount)
 	if err == nil {
 		c.chargedBytes += byteCount
 	}
@@ -69,8 +69,8 @@ func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {
 		return quickjs.Undefined, err
 	}
 	a.lastCallID++
-	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host}
-	if err := call.addMemory(callBytes + len(text) + len(content)); err != nil {
+	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host, chargedBytes: callBytes + len(text) + len(content)}
+	if err := i.addMemory(call.chargedBytes); err != nil {
 		return quickjs.Undefined, err
 	}
 	call.ctx, call.abort = context.WithCancelCause(a.Context)
@@ -120,12 +120,18 @@ func (i *instance) abortCall(arguments []quickjs.Value) (quickjs.Value, error) {
 	return quickjs.Undefined, nil
 }
 
+// removeCall releases a call that has completed.
+func (a *actionRun) removeCall(call *actionCall) (wasAborted bool) {
+	delete(a.calls, call.id)
+	_ = call.addMemory(-call.chargedBytes) // only growth fails
+	wasAborted = call.ctx.Err() != nil
+	call.abort(nil)
+	return wasAborted
+}
+
 // settleCall passes the outcome of call to the runtime.
 func (i *instance) settleCall(call *actionCall) (err error) {
-	delete(i.action.calls, call.id)
-	_ = call.addMemory(-call.chargedBytes) // only growth is refused
-	wasAborted := call.ctx.Err() != nil
-	if call.abort(nil); wasAborted {
+	if wasAborted := i.action.removeCall(call); wasAborted {
 		return nil // the runtime has rejected its promise, or the action is ending
 	}
 	var result quickjs.Value

@@ -48,6 +48,8 @@ type module struct {
 	bytecode  quickjs.Bytecode
 	stacks    *stackMapper
 	functions []declaration
+	// heapBytes is the memory of a VM that has evaluated the module, without its snapshot.
+	heapBytes int
 }
 
 // declaration is an element of the result of describeFunctions in the runtime.
@@ -145,6 +147,7 @@ func (c *Code) describeModule(loaded *module, source string, isForActions bool) 
 	if err != nil {
 		return described, err
 	}
+	loaded.heapBytes = sandbox.vm.GetResidentBytes()
 	sandbox.vm.Close()
 	if err := json.Unmarshal(described.functions, &loaded.functions); err != nil {
 		return described, fmt.Errorf("module %q: %w", loaded.name, err)

@@ -34,6 +34,8 @@ export async function runAction(
   for (const signal of signals) signal.addEventListener("abort", abort);
   let requestId: string | undefined;
   let isInDoubt = false;
+  // A browser repeats a request unseen. An error that the server gives without the record of the id may answer that copy.
+  let isLastErrorUnconfirmed = false;
   try {
     for (let failureCount = 0; ;) {
       for (const signal of signals) if (signal.aborted) throw getAbortReason(signal);
@@ -46,6 +48,7 @@ export async function runAction(
       const answer = await sendRequest(target, JSON.stringify({ ...call, requestId }), lifetime.signal);
       // A change of the user aborts the call, whose answer must not reach the next user.
       while (!caller.isUserKnown() && !lifetime.signal.aborted) await sleep(CONNECTION_POLL_MS, lifetime.signal);
+      isLastErrorUnconfirmed = answer?.error?.retryable === true || answer?.error?.code === "unauthenticated";
       if (answer === undefined || lifetime.signal.aborted) isInDoubt = true;
       else if (answer.error === undefined) return { value: answer.value };
       else if (!answer.error.retryable) {
@@ -56,7 +59,7 @@ export async function runAction(
       await sleep(getBackoffMs(failureCount++, answer?.error?.retryAfterMs), lifetime.signal);
     }
   } catch (cause) {
-    if (!isInDoubt) throw cause;
+    if (!isInDoubt && !isLastErrorUnconfirmed) throw cause;
     const message = `action ${call.function} may have had effects: ${toError(cause).message}`;
     throw new ReadsetError("outcome_unknown", message, { cause });
   } finally {

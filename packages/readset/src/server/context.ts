@@ -92,7 +92,8 @@ export interface ActionCtx {
   ): Promise<Result>;
   /**
    * Runs one transaction. If the mutation has committed with this `idempotencyKey` and caller in the last 7 days, it
-   * does not run, and the call returns the earlier result.
+   * does not run, and the call returns the earlier result. It throws if `args` differ, except in a later attempt of the
+   * same job.
    */
   runMutation<Args extends object, Result = any>(
     mutation: FunctionReference<"mutation", Args, Result> | string,

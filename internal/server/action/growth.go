@@ -1,0 +1,138 @@
+package action
+
+import (
+	"context"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+// A run that has started may have had effects, so it waits for the memory and the nested actions that it needs, and is not refused.
+// The runs that hold the capacity may all be waiting for more. Two rules let one of them finish:
+//
+//   - A run without a nested action in progress may start one beyond the shares.
+//   - One root, with its descendants, may exceed the limit. No root may hold more than the limit itself, so the total stays below twice that.
+
+// waiter is a request for capacity.
+type waiter struct {
+	tryGrant func() (isDecided bool, _ error) // requires the mutex
+	decision chan error
+}
+
+// waitForGrant calls tryGrant now, and after each release, until that decides or ctx ends.
+func (a *admission) waitForGrant(ctx context.Context, tryGrant func() (isDecided bool, _ error)) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isDecided, err := tryGrant(); isDecided {
+		return err
+	}
+	waiting := &waiter{tryGrant, make(chan error, 1)}
+	element := a.waiters.PushBack(waiting)
+	a.mutex.Unlock()
+	select {
+	case err := <-waiting.decision:
+		a.mutex.Lock()
+		return err
+	case <-ctx.Done():
+		a.mutex.Lock()
+	}
+	if len(waiting.decision) > 0 {
+		return <-waiting.decision
+	}
+	a.waiters.Remove(element)
+	return context.Cause(ctx)
+}
+
+// serveWaiters follows each release. It requires the mutex.
+func (a *admission) serveWaiters() {
+	if a.total.byteCount <= a.limitBytes {
+		a.overdraftRoot = nil
+	}
+	for element := a.waiters.Front(); element != nil; {
+		waiting, next := element.Value.(*waiter), element.Next()
+		if isDecided, err := waiting.tryGrant(); isDecided {
+			a.waiters.Remove(element)
+			waiting.decision <- err
+		}
+		element = next
+	}
+}
+
+// tryAllowGrowth decides whether s may take byteCount more, unless s has to wait. After a decision without an error, the caller
+// must add them. It requires the mutex.
+func (a *admission) tryAllowGrowth(s *Reservation, byteCount int) (isDecided bool, _ error) {
+	switch {
+	case s.root.treeBytes+byteCount > a.limitBytes:
+		return true, function.NewLimitError("%s needs more than the %s that all actions of this server may use; raise the server's --memory",
+			s.root.functionName, humanize.IBytes(uint64(a.limitBytes)))
+	case a.total.byteCount+byteCount <= a.limitBytes:
+		return true, nil
+	case a.overdraftRoot == nil:
+		a.overdraftRoot = s.root
+	}
+	return a.overdraftRoot == s.root, nil
+}
+
+// reserveNested returns the Reservation of an action that the run of s calls, also during a shutdown.
+func (s *Reservation) reserveNested(ctx context.Context, functionName string, callee function.Function) (*Reservation, error) {
+	a := &s.runner.admission
+	nested, startBytes := &Reservation{runner: s.runner, functionName: functionName, caller: s.caller, parent: s, root: s.root}, a.getStartBytes(callee)
+	err := a.waitForGrant(ctx, func() (isDecided bool, err error) {
+		switch {
+		case s.held.runCount == 0:
+			return true, errEnded
+		case s.childCount == 0:
+			isDecided, err = a.tryAllowGrowth(s, startBytes)
+		default:
+			isDecided = a.isWithinFunctionShare(nested, startBytes) && a.isWithinCallerShare(nested, startBytes)
+		}
+		if isDecided && err == nil {
+			a.admit(nested, startBytes)
+		}
+		return isDecided, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return nested, nil
+}
+
+// tryAddMemory requires the mutex.
+func (s *Reservation) tryAddMemory(byteCount int) (isDecided bool, _ error) {
+	a := &s.runner.admission
+	if s.held.runCount == 0 {
+		return true, errEnded
+	}
+	if s.held.startingCount > 0 {
+		byteCount += baseBytes - s.held.byteCount
+	}
+	if byteCount > 0 {
+		if isDecided, err := a.tryAllowGrowth(s, byteCount); !isDecided || err != nil {
+			return isDecided, err
+		}
+	}
+	a.addUsage(s, usage{byteCount: byteCount, startingCount: -s.held.startingCount})
+	return true, nil
+}
+
+// TryAddMemory implements function.ActionHost.
+func (s *Reservation) TryAddMemory(byteCount int) bool {
+	a := &s.runner.admission
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previousBytes := s.held.byteCount
+	isDecided, err := s.tryAddMemory(byteCount)
+	if s.held.byteCount < previousBytes {
+		a.serveWaiters()
+	}
+	return isDecided && err == nil
+}
+
+// AddMemory implements function.ActionHost.
+func (s *Reservation) AddMemory(ctx context.Context, byteCount int) error {
+	if s.TryAddMemory(byteCount) { // as every release does
+		return nil
+	}
+	return s.runner.admission.waitForGrant(ctx, func() (bool, error) { return s.tryAddMemory(byteCount) })
+}
