@@ -45,6 +45,8 @@ type ImportRequest struct {
 	Part     BatchPart `json:"part"`
 	Mode     Mode      `json:"mode,omitzero"`
 	IsDryRun bool      `json:"isDryRun,omitzero"`
+	// AcceptsExpired writes a row whose lifetime has ended, which removes a stored row with its key.
+	AcceptsExpired bool `json:"acceptsExpired,omitzero"`
 	// Columns are the fields of a CSV file. A row that lacks one of them clears it.
 	Columns []string `json:"columns,omitempty"`
 }
@@ -54,6 +56,8 @@ type ImportResult struct {
 	InsertedCount  int `json:"insertedCount"`
 	UpdatedCount   int `json:"updatedCount"`
 	UnchangedCount int `json:"unchangedCount"`
+	// ExpiredCount is the number of the inserted and updated rows whose lifetime has ended.
+	ExpiredCount int `json:"expiredCount,omitzero"`
 	// SkippedCount is the number of rows that an earlier command of the run has written.
 	SkippedCount int `json:"skippedCount"`
 	// ChangedCount is the number of those that are deleted or differ from the file. Only a dry run counts them.
@@ -61,6 +65,15 @@ type ImportResult struct {
 	// RequiredEpoch, if not 0, means that nothing was written, and that the request needs it as its Run.Epoch.
 	RequiredEpoch uint64    `json:"requiredEpoch,omitzero"`
 	Refusals      []Refusal `json:"refusals,omitempty"`
+	// MergedKeys lets the client find duplicates between requests. Only a dry run has them.
+	MergedKeys []MergedKey `json:"mergedKeys,omitempty"`
+}
+
+// MergedKey is an exclusive key of a unique index that a row has only together with its stored values.
+type MergedKey struct {
+	RowIndex  int    `json:"rowIndex"`
+	IndexName string `json:"indexName"`
+	Suffix    []byte `json:"suffix"` // follows the prefix of the index
 }
 
 // Refusal is a row that cannot be written.
@@ -126,10 +139,10 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 		skippedCount = len(lines)
 	}
 	snapshot = &uncachedSnapshot{Snapshot: snapshot, store: s.Store, at: at, isDryRun: parameters.IsDryRun}
-	result, writes, err := applyRows(parameters, target, snapshot, lines, skippedCount)
+	result, writes, err := applyRows(parameters, target, snapshot, at.Timestamp, lines, skippedCount)
 	if err == nil && parameters.IsDryRun && skippedCount > 0 {
 		var skipped ImportResult
-		skipped, _, err = applyRows(parameters, target, snapshot, lines[:skippedCount], 0)
+		skipped, _, err = applyRows(parameters, target, snapshot, at.Timestamp, lines[:skippedCount], 0)
 		result.ChangedCount = skippedCount - skipped.UnchangedCount
 	}
 	if err != nil || len(result.Refusals) > 0 || skippedCount == len(lines) || parameters.IsDryRun {
@@ -139,9 +152,9 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 	return result, slices.Insert(writes, 0, kv.Pair{Key: batchKey, Value: encoded}), err
 }
 
-// applyRows returns the writes of the lines after the first skippedCount.
-func applyRows(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot, lines [][]byte, skippedCount int) (ImportResult, []kv.Pair, error) {
-	batch, err := openBatch(parameters, target, snapshot)
+// applyRows returns the writes of the lines after the first skippedCount. Rows that have expired by timestamp need AcceptsExpired.
+func applyRows(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot, timestamp kv.Timestamp, lines [][]byte, skippedCount int) (ImportResult, []kv.Pair, error) {
+	batch, err := openBatch(parameters, target, snapshot, timestamp)
 	if err != nil {
 		return ImportResult{}, nil, err
 	}
@@ -153,21 +166,22 @@ func applyRows(parameters *ImportRequest, target *schema.Table, snapshot functio
 
 // importBatch is one attempt of a request's transaction.
 type importBatch struct {
-	call     function.Call
-	session  *table.Session
-	table    *schema.Table
-	mode     Mode
-	isListed []bool // by column id: ImportRequest.Columns has it
-	result   ImportResult
+	call       function.Call
+	session    *table.Session
+	table      *schema.Table
+	parameters *ImportRequest
+	timestamp  kv.Timestamp // of the snapshot
+	isListed   []bool       // by column id: ImportRequest.Columns has it
+	result     ImportResult
 }
 
-func openBatch(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot) (*importBatch, error) {
+func openBatch(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot, timestamp kv.Timestamp) (*importBatch, error) {
 	if target.LacksGoCode() {
 		return nil, function.NewError(errorcode.InvalidRequest,
 			"only a server with the current Go app can check the rows of table %q; use another server", target.Name)
 	}
 	b := &importBatch{
-		call: function.Call{Snapshot: snapshot, WallClock: time.Now()}, table: target, mode: parameters.Mode,
+		call: function.Call{Snapshot: snapshot, WallClock: time.Now()}, table: target, parameters: parameters, timestamp: timestamp,
 		isListed: make([]bool, len(target.Columns)),
 	}
 	for _, name := range parameters.Columns {
@@ -199,10 +213,10 @@ func (b *importBatch) writeRows(lines [][]byte) error {
 		if fields == nil || b.session.Err() != nil {
 			continue
 		}
-		err := b.writeRow(b.session, fields, &b.result)
+		err := b.writeRow(b.session, rowIndex, fields, &b.result)
 		if err != nil && function.ToError(err).Code == errorcode.LimitExceeded {
 			alone := table.Open(&b.call, function.Mutation)
-			aloneErr := b.writeRow(alone, fields, &ImportResult{})
+			aloneErr := b.writeRow(alone, rowIndex, fields, &ImportResult{})
 			if _, voidErr := alone.Finish(nil, nil); voidErr != nil {
 				return voidErr
 			} else if aloneErr == nil || function.ToError(aloneErr).Code != errorcode.LimitExceeded {
@@ -235,7 +249,7 @@ func (b *importBatch) queueKey(fields []value.Value) error {
 	return cmp.Or(b.session.AddPrefetch(b.table, b.table.GetPrimaryKey(fields)), b.session.AddEntryPrefetch(b.table, fields))
 }
 
-func (b *importBatch) writeRow(session *table.Session, given []value.Value, counts *ImportResult) error {
+func (b *importBatch) writeRow(session *table.Session, rowIndex int, given []value.Value, counts *ImportResult) error {
 	existing, err := session.Get(b.table, b.table.GetPrimaryKey(given))
 	if err != nil {
 		return err
@@ -249,9 +263,9 @@ func (b *importBatch) writeRow(session *table.Session, given []value.Value, coun
 	var erasedNames []string
 	for id, field := range given {
 		column := &b.table.Columns[id]
-		if isOmitted := field.Kind == value.Absent && !b.isListed[id]; isOmitted && b.mode == Merge {
+		if isOmitted := field.Kind == value.Absent && !b.isListed[id]; isOmitted && b.parameters.Mode == Merge {
 			continue
-		} else if isOmitted && b.mode == Replace && fields[id].Kind != value.Absent {
+		} else if isOmitted && b.parameters.Mode == Replace && fields[id].Kind != value.Absent {
 			erasedNames = append(erasedNames, column.Name)
 		}
 		if fields[id] = field; IsClearedBy(column, field) {
@@ -264,7 +278,7 @@ func (b *importBatch) writeRow(session *table.Session, given []value.Value, coun
 	case bytes.Equal(existing, value.AppendRow(nil, fields)):
 		counts.UnchangedCount++
 		return nil
-	case b.mode == Add:
+	case b.parameters.Mode == Add:
 		return errors.New("the table has a different row with this primary key; pass --merge or --replace to change such rows")
 	case erasedNames != nil:
 		return fmt.Errorf("the stored row has values that this row omits (%s); pass --merge to keep them, or add --erase-omitted",
@@ -272,5 +286,30 @@ func (b *importBatch) writeRow(session *table.Session, given []value.Value, coun
 	default:
 		counts.UpdatedCount++
 	}
-	return session.Put(b.table, fields)
+	if expiry := b.table.ComputeExpiry(fields); expiry != 0 && expiry <= b.timestamp {
+		if !b.parameters.AcceptsExpired {
+			return fmt.Errorf("the row has expired, so the table would not have it: its lifetime is %v, which counts milliseconds since 1970; "+
+				"correct that field, or pass --accept expired", b.table.Lifetime)
+		}
+		counts.ExpiredCount++
+	}
+	if err := session.Put(b.table, fields); err != nil {
+		return err
+	}
+	if b.parameters.IsDryRun && b.parameters.Mode == Merge && existing != nil {
+		counts.addMergedKeys(b.table, counts.SkippedCount+rowIndex, given, fields)
+	}
+	return nil
+}
+
+func (r *ImportResult) addMergedKeys(target *schema.Table, rowIndex int, given, merged []value.Value) {
+	var knownIndexes []*schema.Index
+	for index := range target.ListExclusiveKeys(given) {
+		knownIndexes = append(knownIndexes, index)
+	}
+	for index, key := range target.ListExclusiveKeys(merged) {
+		if !slices.Contains(knownIndexes, index) {
+			r.MergedKeys = append(r.MergedKeys, MergedKey{rowIndex, index.Name, key[len(index.Prefix):]})
+		}
+	}
 }

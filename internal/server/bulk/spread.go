@@ -36,7 +36,7 @@ func (s *Service) serveSpread(request admin.Request) (any, error) {
 		for _, index := range target.Indexes {
 			spans = append(spans, index.GetSpan())
 		}
-		if _, sample, err = applyRows(&parameters.ImportRequest, target, snapshot, slices.Collect(bytes.Lines(lines)), 0); err != nil {
+		if _, sample, err = applyRows(&parameters.ImportRequest, target, snapshot, 0, slices.Collect(bytes.Lines(lines)), 0); err != nil {
 			return nil, err
 		}
 		return nil, errNoCommit

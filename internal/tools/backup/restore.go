@@ -24,6 +24,9 @@ const (
 	batchPairCount    = 4000
 	batchRequestCount = 256
 
+	// unfinishedPause outlasts any interruption of a restore. Until it has finished, the cluster has no other use.
+	unfinishedPause = 10 * 365 * 24 * time.Hour
+
 	// maxRequestLead is how far ahead the servers that wrote format version 1 let a request be dated.
 	maxRequestLead = 24 * time.Hour
 )
@@ -161,11 +164,9 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
-	release, err := r.client.ProtectSnapshot(manifest.Timestamp, r.getTimeout())
-	if err != nil {
+	if err := r.protectState(manifest, unfinishedPause); err != nil {
 		return err
 	}
-	defer release()
 	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
 	// has none at all, and a request may have been dated up to maxRequestLead ahead.
 	floors := kvclient.RequestFloors{ExpiredMillis: manifest.RequestFloorMillis, UnrecordedMillis: manifest.UnrecordedRequestMillis}
@@ -208,8 +209,7 @@ func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 			return err
 		}
 	}
-	pause := &wire.SnapshotProtection{Id: rand.Uint64(), Timestamp: manifest.Timestamp, Expiry: end.Timestamp + kv.Timestamp(cmp.Or(r.RemovalPause, DefaultRemovalPause).Microseconds())}
-	if err := r.client.SetSnapshotProtection(pause, r.getTimeout()); err != nil {
+	if err := r.protectState(manifest, cmp.Or(r.RemovalPause, DefaultRemovalPause)); err != nil {
 		return err
 	}
 	record := keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}
@@ -217,6 +217,16 @@ func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 		return err
 	}
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
+}
+
+// protectState keeps the restored rows, also the expired ones, for duration from now. It replaces the protection of any earlier call or run.
+func (r *restoration) protectState(manifest *Manifest, duration time.Duration) error {
+	now, err := r.client.GetFreshStamp(r.getTimeout())
+	if err != nil {
+		return err
+	}
+	protection := &wire.SnapshotProtection{Id: manifest.Timestamp, Timestamp: manifest.Timestamp, Expiry: now.Timestamp + kv.Timestamp(duration.Microseconds())}
+	return r.client.SetSnapshotProtection(protection, r.getTimeout())
 }
 
 // splitBatches iterates over runs of pairs that each end at the first of the limits.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -117,11 +118,19 @@ func TestRepeatedRestoreWritesOnlyTheRest(t *testing.T) {
 	_, err = Restore(t.Context(), target, location, Options{Concurrency: 1})
 	require.ErrorIs(t, err, context.Canceled)
 	requirePairs(t, target, pairs[:16])
+	getPause := func() time.Duration {
+		status, err := target.GetStatus(DefaultTimeout)
+		require.NoError(t, err)
+		require.Len(t, status.Info.SnapshotProtections, 1)
+		return time.Until(time.UnixMicro(int64(status.Info.SnapshotProtections[0].Expiry)))
+	}
+	require.Greater(t, getPause(), 30*24*time.Hour, "expired rows must stay until the next run")
 
 	location.count, location.maxCount = 0, testRegionCount+2 // each is verified again
 	_, err = Restore(t.Context(), target, location, Options{})
 	require.NoError(t, err)
 	requirePairs(t, target, pairs)
+	require.Less(t, getPause(), 2*DefaultRemovalPause)
 }
 
 func TestIngestionIsRefusedOutsideARestore(t *testing.T) {

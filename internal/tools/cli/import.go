@@ -101,7 +101,7 @@ func newImportCommand() *cobra.Command {
 	command.Flags().StringVar(&template.DecimalSeparator, "decimal", "", `decimal separator in CSV, "." or "," (default: the one that the file's numbers show)`)
 	command.Flags().StringArrayVar(&template.IgnoredColumns, "ignore-column", nil, "CSV column or JSON member to leave out; may be repeated")
 	command.Flags().IntVar(&template.SkippedLineCount, "skip-lines", 0, "number of lines at the start of a CSV file to leave out")
-	command.Flags().StringSliceVar(&accepted, "accept", nil, "import CSV rows although they look like headers, totals or multiline (rows inside a quoted cell)")
+	command.Flags().StringSliceVar(&accepted, "accept", nil, "import rows although they look like headers, totals or multiline (rows inside a quoted cell), have rounded numbers, or are expired")
 	command.Flags().BoolVar(&isMerge, "merge", false, "in rows that exist, set the fields that the file has and keep the others")
 	command.Flags().BoolVar(&isReplace, "replace", false, "overwrite rows that exist, unless they have a value in a field that the file omits")
 	command.Flags().BoolVar(&erasesOmitted, "erase-omitted", false, "let --replace erase the fields that the file omits")
@@ -157,6 +157,9 @@ func printImportSummary(output io.Writer, source *transfer.Source, summary trans
 	fmt.Fprintf(output, "%s: %s %s %s: %s new, %s %s, %s unchanged.\n", source.Name,
 		english.Plural(summary.CountRows(), "row", ""), verb, source.TableName,
 		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.UpdatedCount)), updateVerb, humanize.Comma(int64(summary.UnchangedCount)))
+	if summary.ExpiredCount > 0 {
+		fmt.Fprintf(output, "%s: the table's lifetime removes %s of them at once, as expired.\n", source.Name, humanize.Comma(int64(summary.ExpiredCount)))
+	}
 	if summary.SkippedCount > 0 {
 		fmt.Fprintf(output, "%s: skipped %s that an interrupted import had written; %s changed or deleted since.\n", source.Name,
 			english.Plural(summary.SkippedCount, "row", ""), humanize.Comma(int64(summary.ChangedCount)))

@@ -192,7 +192,7 @@ readset: nothing was imported, because of 1 error:
 $ readset import --merge --replace loads.csv
 readset: pass either --merge or --replace
 $ readset import --accept everything loads.csv
-readset: --accept must be one of [headers totals multiline], got "everything"`)
+readset: --accept must be one of [headers totals multiline rounded expired], got "everything"`)
 }
 
 func TestImportRefusesAnUnexpectedRowCount(t *testing.T) {

@@ -150,6 +150,9 @@ func newJobChangeCommand(name, summary, path, pastTense string) *cobra.Command {
 	selectsFailed := command.Flags().Bool("failed", false, name+" all failed jobs")
 	functionName := command.Flags().String("function", "", "with --failed, only the jobs of this function")
 	command.Args = func(_ *cobra.Command, ids []string) error {
+		if *functionName == "" && command.Flags().Changed("function") {
+			return errors.New("--function is empty; omit it to select the failed jobs of all functions")
+		}
 		if *selectsFailed == (len(ids) > 0) || *functionName != "" && !*selectsFailed {
 			return errors.New("expected either job ids or --failed")
 		}

@@ -115,3 +115,9 @@ $ readset job cancel `+first.ID+`
 Canceled 0 jobs.
 readset: unauthenticated: …`)
 }
+
+func TestEmptyFunctionDoesNotSelectAllFailedJobs(t *testing.T) {
+	root := NewRootCommand(Options{})
+	root.SetArgs([]string{"job", "cancel", "--url", "http://127.0.0.1:1", "--failed", "--function", ""})
+	require.ErrorContains(t, root.ExecuteContext(t.Context()), "--function is empty")
+}

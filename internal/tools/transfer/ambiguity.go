@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// Ambiguity is a kind of CSV record that is well formed, but more likely a mistake than a row. Such a
+// Ambiguity is a kind of record that is well formed, but more likely a mistake than a row. Such a
 // record is refused, never skipped or repaired.
 type Ambiguity string
 
@@ -18,9 +18,14 @@ const (
 	Headers   Ambiguity = "headers"   // the header of another file that was appended
 	Totals    Ambiguity = "totals"    // the sums of a report
 	Multiline Ambiguity = "multiline" // rows between two stray quotes
+	Rounded   Ambiguity = "rounded"   // a long number of which a spreadsheet has kept six digits
+	Expired   Ambiguity = "expired"   // a row that its table's lifetime removes at once, also in JSON Lines
 )
 
-var ambiguities = []Ambiguity{Headers, Totals, Multiline}
+var ambiguities = []Ambiguity{Headers, Totals, Multiline, Rounded, Expired}
+
+// roundedPattern matches what a spreadsheet saves for a whole number of 12 to 16 digits, such as a time in milliseconds.
+var roundedPattern = regexp.MustCompile(`^-?[1-9]([.,]\d{1,5})?E\+1[1-5]$`)
 
 // totalPattern matches the label of a total. Its only group is not empty if the label has other words, except a count.
 // An identifier such as SUM-001 is no label.

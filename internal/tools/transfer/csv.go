@@ -227,6 +227,9 @@ func (r *csvReader) parseNumeric(cell string, allowsText bool) (value.Value, err
 	if integer, err := strconv.ParseInt(text, 10, 53); err == nil {
 		return value.NewNumber(float64(integer)), nil
 	}
+	if strings.Contains(text, "E+") && roundedPattern.MatchString(text) && !slices.Contains(r.source.Accepted, Rounded) {
+		return value.Value{}, errors.New("it looks like a long number that a spreadsheet has rounded; save the column in a number format, or pass --accept rounded")
+	}
 	if allowsText {
 		return r.parseNumberOrText(cell, text)
 	}

@@ -317,3 +317,15 @@ func TestNumberForAGoDecoderIsImportedOnlyIfItKeepsItsValue(t *testing.T) {
 	_, err = readRows(definition, Source{DecimalSeparator: ","}, "id;amount\na;12.345.678.901.234.567,89\n")
 	require.ErrorContains(t, err, schema.RoundingProblem)
 }
+
+func TestNumberThatASpreadsheetHasRoundedIsRefused(t *testing.T) {
+	definition := defineTable(t, `,{"name":"dueAt","validator":{"type":"number"}}`)
+	for _, cell := range []string{"1.7994E+12", "1,7994E+12", "2E+11"} {
+		_, err := readRows(definition, Source{Format: CSV}, "id;dueAt\nL1;"+cell+"\n")
+		require.ErrorContains(t, err, "--accept rounded")
+		_, err = readRows(definition, Source{Format: CSV, Accepted: []Ambiguity{Rounded}}, "id;dueAt\nL1;"+cell+"\n")
+		require.NoError(t, err)
+	}
+	_, err := readRows(definition, Source{Format: CSV}, "id,dueAt\nL1,1.5E+03\nL2,1.799402412345E+12\nL3,6.02E+23\nL4,1799402400000\nL5,1e12\n")
+	require.NoError(t, err)
+}

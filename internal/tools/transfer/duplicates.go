@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -64,6 +65,18 @@ func listKeyUses(source *Source, sourceIndex int, rows []row) (uses []keyUse) {
 			for unique, key := range target.ListExclusiveKeys(current.fields) {
 				addUse(current, key, 1+slices.Index(target.Indexes, unique))
 			}
+		}
+	}
+	return uses
+}
+
+// listMergedKeyUses returns the keys that listKeyUses cannot know, since they include stored values. lineNumbers are those of the request.
+func listMergedKeyUses(source *Source, sourceIndex int, lineNumbers []int, keys []bulk.MergedKey) (uses []keyUse) {
+	for _, key := range keys {
+		position := slices.IndexFunc(source.table.Indexes, func(index *schema.Index) bool { return index.Name == key.IndexName })
+		if position >= 0 { // or else a deploy has added the index since the import began
+			hash := xxh3.Hash128Seed(slices.Concat(source.table.Indexes[position].Prefix, key.Suffix), xxh3.HashString(source.TableName))
+			uses = append(uses, keyUse{hash, uint64(lineNumbers[key.RowIndex]), uint32(sourceIndex), uint32(1 + position)})
 		}
 	}
 	return uses

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -68,6 +69,8 @@ func (p *importPass) run(ctx context.Context) error {
 		return p.addProblems(newProblem(0, "%v", err))
 	}
 	p.request = bulk.ImportRequest{Run: p.source.run, Mode: p.Mode, IsDryRun: p.isCheck()}
+	// A row that expires after the check must not end the import halfway.
+	p.request.AcceptsExpired = !p.isCheck() || slices.Contains(p.source.Accepted, Expired)
 	reader, isCSV := rows.(*csvReader)
 	if isCSV {
 		p.summary.TitleLineCount, p.request.Columns = reader.header.lineNumber-1, reader.listColumnNames()
@@ -178,6 +181,11 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	} else if err != nil {
 		return err
 	}
+	if len(result.MergedKeys) > 0 {
+		if err := p.keys.add(listMergedKeyUses(p.source, p.sourceIndex, rows.lineNumbers, result.MergedKeys)); err != nil {
+			return err
+		}
+	}
 	for _, refusal := range result.Refusals {
 		err = p.addProblems(newProblem(rows.lineNumbers[refusal.RowIndex], "%s", refusal.Message))
 	}
@@ -187,6 +195,7 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	total.InsertedCount += result.InsertedCount
 	total.UpdatedCount += result.UpdatedCount
 	total.UnchangedCount += result.UnchangedCount
+	total.ExpiredCount += result.ExpiredCount
 	total.SkippedCount += result.SkippedCount
 	total.ChangedCount += result.ChangedCount
 	progress := Progress{Phase: "Checking", Name: p.source.Name, RowCount: total.CountRows(), DoneFraction: p.readFraction}
