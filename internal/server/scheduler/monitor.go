@@ -189,10 +189,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 		q.cell.isPending.Store(true)
 	}
 	q.mutex.Unlock()
-	holder := "the query is waiting for a worker or for storage"
-	if s.store.GetUnconfirmedTime() != 0 {
-		holder += ", or " + kv.ErrTimeUnconfirmed.Error()
-	}
+	holder := s.addTimeAdvice("the query is waiting for a worker or for storage")
 	if len(recipients) == 0 {
 		notifyLateStarts(waiting, now, holder)
 		return

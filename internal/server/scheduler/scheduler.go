@@ -16,6 +16,7 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -168,7 +169,7 @@ func (s *Scheduler) Query(request Request, timeout time.Duration) (*Result, kv.T
 	}
 	defer sink.closeQuery(subscription)
 	if !sink.signal.Wait(timeout) {
-		return nil, 0, function.NewError(errorcode.Unavailable, "query %s got no result within %v", request.Function, timeout)
+		return nil, 0, function.NewError(errorcode.Unavailable, "%s", s.addTimeAdvice(fmt.Sprintf("query %s got no result within %v", request.Function, timeout)))
 	}
 	if sink.failure != nil {
 		return nil, 0, sink.failure

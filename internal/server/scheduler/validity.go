@@ -110,3 +110,11 @@ func (s *Scheduler) checkValidity(q *query, stamp kv.Stamp, class batch.Class) {
 	raiseTimestamp(&q.cell.changedAt, q.validUntil)
 	s.scheduleChange(q, change{stamp: stamp, firstTimestamp: q.validUntil}, class)
 }
+
+// addTimeAdvice extends a message about a query without a current result, if kv.ErrTimeUnconfirmed may be the cause.
+func (s *Scheduler) addTimeAdvice(message string) string {
+	if s.store.GetUnconfirmedTime() == 0 {
+		return message
+	}
+	return message + "; perhaps " + kv.ErrTimeUnconfirmed.Error()
+}

@@ -119,6 +119,8 @@ func TestQueryIsStaleWhileAnUnconfirmedStepCouldChangeIt(t *testing.T) {
 		require.Equal(t, []string{"false", "stale"}, near.events)
 		require.Equal(t, []string{"stale"}, later.events)
 		require.Equal(t, []string{"false"}, far.events)
+		_, _, err := f.Query(newRequest("near", ""), time.Second)
+		require.ErrorContains(t, err, "confirm-clock")
 
 		f.store.SetUnconfirmedTime(0)
 		sleepFor(100 * time.Second)
