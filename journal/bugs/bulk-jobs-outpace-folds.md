@@ -9,7 +9,8 @@
 **Fix.** Before each batch, a backfill or an import folds its table's deltas until one transaction has taken all that remain. It shares the state of the server's own task, so the two do not conflict, and it
 does not depend on that task or on another server.
 
-**Cost.** Such a job now runs at the rate of the folds, and so returns about when its totals were readable before.
+**Cost.** Such a job now runs at the rate of the folds. Importing those rows, building the index and getting the first count took 120 and 123 s on 3 cores, against 75 s in one run before.
+That run ended with up to a million deltas still unfolded. Folding ranges of an index in parallel was not tried.
 
 **Not fixed.** Ordinary mutations do not wait. They would have to write more deltas than one task folds, which was about 55,000 a second.
 
