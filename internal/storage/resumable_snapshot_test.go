@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,5 +137,25 @@ func TestCopyThatIsShorterThanTheRepairDelayResumes(t *testing.T) {
 		c.stopNodeFor(3, 10*time.Second)
 		c.waitUntil("the region has moved", time.Minute, func() bool { return c.findRegion("a").Region.HasMembership(c.getStoreIDs(0, 1, 3)) })
 		require.InEpsilon(t, largeRegionBytes, *sentBytes, 0.25)
+	})
+}
+
+func TestCopyEndsWhileRowsAreAppendedFasterThanItsRate(t *testing.T) {
+	runCluster(t, 3, resumableTuning, func(c *testCluster) {
+		regionID, rows, value := c.findRegion("a").Region.Id, model{}, strings.Repeat("v", largeRowBytes)
+		c.moveRegion(regionID, 0, 1, 2)
+		c.writeThroughFaults(rows, value, append(listKeys("a", largeRowCount), "z")...)
+		c.sleep(5 * time.Second)
+		sentBytes, appendedKeys := c.countSnapshotBytes(), listKeys("b", 4*largeRowCount)
+		c.nodes[2].Kill()
+		c.startNode(2, nil)
+		for batch := range slices.Chunk(appendedKeys, largeRowCount/10) { // twice the rate of the snapshot, for 40 s
+			c.writeThroughFaults(rows, value, batch...)
+			c.sleep(time.Second)
+		}
+		require.True(t, c.findRegion("a").Region.HasMembership(c.getStoreIDs(0, 1, 2)))
+		require.InEpsilon(t, largeRegionBytes, *sentBytes, 0.5)
+		c.moveRegion(regionID, 2, 0, 1)
+		c.requireRows(rows)
 	})
 }

@@ -44,6 +44,7 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 	transfer.Limits = &t.snapshotLimits
 	transfer.Open = func() (engine.Engine, *wire.SnapshotChunk) {
 		a.writeCheckpoint()
+		transfer.MaxCommitTimestamp = r.State.Applied.MaxCommitTimestamp
 		return a.disk.Flush(), &wire.SnapshotChunk{
 			RegionId: a.regionID, TransferId: t.Host.Uint64(), Sequence: 1, Region: r.State.Region, FirstLogIndex: r.Log.State.TruncatedIndex + 1,
 			Message:     &wire.RaftMessage{RegionId: a.regionID, From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()},

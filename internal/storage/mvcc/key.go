@@ -61,6 +61,11 @@ func splitEngineKey(engineKey []byte) (bound []byte, timestamp kv.Timestamp, err
 	return engineKey[:length], ^binary.BigEndian.Uint64(engineKey[length+2:]), nil
 }
 
+// IsVersionAfter reports whether engineKey is that of a version above timestamp.
+func IsVersionAfter(engineKey []byte, timestamp kv.Timestamp) bool {
+	return len(engineKey) > suffixBytes && engineKey[0] == dataPrefix && ^binary.BigEndian.Uint64(engineKey[len(engineKey)-timestampBytes:]) > timestamp
+}
+
 // appendUserKey reverses AppendBound.
 func appendUserKey(output, bound []byte) ([]byte, error) {
 	for rest := bound[1:]; ; {

@@ -23,7 +23,10 @@ type Sender struct {
 	// Open returns an engine that has the region's checkpoint, and the first chunk, which has no data. A recipient refuses that
 	// chunk while it is busy, and Raft tries again, so it must cost the accepted transfers nothing.
 	Open func() (engine.Engine, *wire.SnapshotChunk)
-	Send func(*wire.SnapshotChunk)
+	// MaxCommitTimestamp must be that of the checkpoint once Open has returned. A resumable snapshot omits later versions, which the log
+	// brings. Otherwise it would never pass a key at which rows are appended faster than it sends them.
+	MaxCommitTimestamp kv.Timestamp
+	Send               func(*wire.SnapshotChunk)
 	// StartRead runs read on another task, and then onDone on the sender's task. Advance follows.
 	StartRead func(read func() error, onDone func())
 
@@ -99,7 +102,7 @@ func (s *Sender) openSource() {
 
 func (s *Sender) switchToRows() {
 	s.source.release()
-	s.source, s.isSourceState = newLiveSource(s.store, listRowSpans(s.first.Region.GetSpan(), s.resumption.GetEngineKey())), false
+	s.source, s.isSourceState = newLiveSource(s.store, listRowSpans(s.first.Region.GetSpan(), s.resumption.GetEngineKey()), s.MaxCommitTimestamp), false
 }
 
 func (s *Sender) readNextChunk() {

@@ -69,7 +69,7 @@ type testSender struct {
 }
 
 func newSender(limits *Limits, source engine.Engine) *testSender {
-	s := &testSender{Sender: Sender{Limits: limits}}
+	s := &testSender{Sender: Sender{Limits: limits, MaxCommitTimestamp: 1}}
 	s.Open = func() (engine.Engine, *wire.SnapshotChunk) {
 		return source, &wire.SnapshotChunk{RegionId: regionID, TransferId: 1, Sequence: 1, Region: descriptor}
 	}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"math"
 	"sync/atomic"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -28,13 +29,15 @@ func listRowSpans(span kv.Span, resumeKey []byte) (spans []kv.Span) {
 type source struct {
 	reader engine.Reader
 	spans  []kv.Span // not yet read
+	// maxTimestamp is that of the newest versions that the source returns.
+	maxTimestamp kv.Timestamp
 	// A transfer may end during a read, so the last of the two calls onReleased.
 	referenceCount atomic.Int32
 	onReleased     func()
 }
 
-func newLiveSource(store engine.Reader, spans []kv.Span) *source {
-	s := &source{reader: store, spans: spans, onReleased: func() {}}
+func newLiveSource(store engine.Reader, spans []kv.Span, maxTimestamp kv.Timestamp) *source {
+	s := &source{reader: store, spans: spans, maxTimestamp: maxTimestamp, onReleased: func() {}}
 	s.retain()
 	return s
 }
@@ -42,7 +45,7 @@ func newLiveSource(store engine.Reader, spans []kv.Span) *source {
 // newPinnedSource keeps the whole engine from dropping overwritten pairs until the source is released.
 func newPinnedSource(store engine.Engine, spans []kv.Span) *source {
 	view := store.NewSnapshot()
-	s := newLiveSource(view, spans)
+	s := newLiveSource(view, spans, math.MaxUint64)
 	s.onReleased = func() { _ = view.Close() } // nothing was written through it
 	return s
 }
@@ -60,6 +63,9 @@ func (s *source) readPairs(maxBytes int) (pairs kv.PackedPairs) {
 	for len(s.spans) > 0 && len(pairs) < maxBytes {
 		var resumeKey []byte
 		disk.ScanReader(s.reader, s.spans[0], func(key, value []byte) bool {
+			if mvcc.IsVersionAfter(key, s.maxTimestamp) {
+				return true
+			}
 			pairs = pairs.Append(kv.Pair{Key: key, Value: value})
 			if len(pairs) >= maxBytes {
 				resumeKey = kv.GetSuccessor(bytes.Clone(key))

@@ -27,6 +27,7 @@ const (
 	senderBehindState      defect = "sender-has-not-applied-the-index"
 	newStateKeepsOldPieces defect = "later-state-keeps-earlier-pieces"
 	sweepBetweenPieces     defect = "sweep-continues-between-pieces"
+	omissionBeforeState    defect = "sender-omits-a-version-of-the-state"
 )
 
 type entryKind uint8
@@ -182,8 +183,14 @@ func (p *protocol) addPieceSteps(s state, steps *model.Steps[state]) {
 	}
 	for index := firstIndex; index <= s.lastIndex; index++ {
 		versions := s.listVersions(key, index)
-		addPiecesOfSender(s, versions, index, steps)
-		addPiecesOfSender(s, s.sweepVersions(versions, s.getFloor(index)), index, steps)
+		for startIndex := firstIndex; startIndex <= index; startIndex++ { // of the transfer, which omits later versions
+			sent := model.NewRange(0, startIndex)
+			if p.defect == omissionBeforeState {
+				sent = model.NewRange(0, startIndex-1)
+			}
+			addPiecesOfSender(s, versions&sent, index, steps)
+			addPiecesOfSender(s, s.sweepVersions(versions, s.getFloor(index))&sent, index, steps)
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ func TestProtocolIsSafeWithALongerLog(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, defect := range []defect{applyKeepsPartial, pieceKeepsWrittenMark, senderBehindState, newStateKeepsOldPieces, sweepBetweenPieces} {
+	for _, defect := range []defect{applyKeepsPartial, pieceKeepsWrittenMark, senderBehindState, newStateKeepsOldPieces, sweepBetweenPieces, omissionBeforeState} {
 		t.Run(string(defect), func(t *testing.T) { model.RequireViolation(t, &protocol{logLength: 4, defect: defect}, exactReads) })
 	}
 }
