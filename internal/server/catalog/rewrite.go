@@ -88,17 +88,16 @@ func (r *record) markStaleTables(compiled *schema.Schema) *schema.Schema {
 // c.changeMutex.
 func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progress, isOwner bool, err error) {
 	stale := &current.record.StaleExpiries
-	if stale.StartVersion != c.protectedVersion || time.Since(c.protectionTime) >= rowProtectionRenewInterval {
-		if err := c.protectExpiredRows(stale, rowProtectionLifetime); err != nil {
-			return Progress{}, false, err
-		}
-		c.protectedVersion, c.protectionTime = stale.StartVersion, time.Now()
-	}
 	step := backfillStep{
 		Catalog: c, current: current, progressKey: stale.getProgressKey(),
 		tables: slices.DeleteFunc(slices.Clone(current.schema.Tables), func(table *schema.Table) bool { return !table.HasStaleExpiries }),
 	}
-	switch err = step.run(); {
+	err = step.run()
+	// A server that only watches could renew the protection after the owner has ended it.
+	if !errors.Is(err, errMustWait) && !errors.Is(err, errBackfillEnded) && !errors.Is(err, kv.ErrCatalogChanged) {
+		err = errors.Join(err, c.renewRowProtection(stale))
+	}
+	switch {
 	case err == nil || errors.Is(err, errMustWait):
 		progress := step.describeProgress()
 		progress.IsRewrite = true
@@ -112,6 +111,18 @@ func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progr
 		}
 	}
 	return Progress{}, err == nil, err
+}
+
+// renewRowProtection calls protectExpiredRows unless this server has done so recently.
+func (c *Catalog) renewRowProtection(stale *staleExpiries) error {
+	if stale.StartVersion == c.protectedVersion && time.Since(c.protectionTime) < rowProtectionRenewInterval {
+		return nil
+	}
+	err := c.protectExpiredRows(stale, rowProtectionLifetime)
+	if err == nil {
+		c.protectedVersion, c.protectionTime = stale.StartVersion, time.Now()
+	}
+	return err
 }
 
 // protectExpiredRows keeps storage, for duration, from removing the rows that expire before the rewrite of stale has extended them.
