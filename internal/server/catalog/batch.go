@@ -51,7 +51,8 @@ func (b *rowBatch) run() error {
 	}
 	// A conflict is likely, which fewer rows make rarer. The transactor also reserves their keys.
 	return b.transact(b.current, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
-		if count := max(1, len(listed.Pairs)/4); count < len(listed.Pairs) {
+		// The run that commits may be an earlier one, so each run stays within the rows that the previous run has processed.
+		if count := max(1, min(len(listed.Pairs)/4, int(b.rowCount))); count < len(listed.Pairs) {
 			listed = kv.ReadResult{Pairs: listed.Pairs[:count], ResumeKey: listed.Pairs[count].Key}
 		}
 		return b.processRows(snapshot, listed, getRows)
