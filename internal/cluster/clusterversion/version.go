@@ -54,6 +54,8 @@ const (
 	ActionRecords
 	// OracleTerms records an id for each leadership of the oracle, by which a server detects a rollback of all stores.
 	OracleTerms
+	// SearchTerms means that every server computes the terms of index.TermsByCategory.
+	SearchTerms
 	end
 
 	// Latest is the highest version that this binary supports. A new cluster starts at it.

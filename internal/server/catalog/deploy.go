@@ -139,7 +139,7 @@ func (c *Catalog) completeRelease(next release, current *record, definition sche
 			return release{}, err
 		}
 	}
-	next.Layout = current.Active.Layout.Evolve(merged)
+	next.Layout = c.evolveLayout(current.Active.Layout, merged)
 	return next, next.checkSize()
 }
 

@@ -25,6 +25,8 @@ func (r *rollout) continueBackfill(stored *record, next *release) (isHotfix bool
 	}
 	added, addsOnlyIndexes := listAddedIndexes(active.Layout, target.Layout)
 	switch {
+	case len(added) > 0 && hasSameTables(next.Layout, target.Layout) && hasSameTables(next.Layout, active.Layout): // the target only rebuilds search indexes
+		isHotfix = !next.hasSameCode(active)
 	case hasSameTables(next.Layout, target.Layout):
 		isHotfix = addsOnlyIndexes && r.mayReadIndex != nil && !slices.ContainsFunc(added, func(index schema.IndexDefinition) bool {
 			return index.IsUnique || r.mayReadIndex(index.Name)

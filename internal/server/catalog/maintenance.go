@@ -41,6 +41,8 @@ func (c *Catalog) maintain(ctx context.Context) {
 			_, err = c.publish(ctx, current, *current.record, nil)
 		case current.record.Target != nil || current.record.StaleExpiries.PrimaryIDs != nil:
 			_, isOwner, err = c.advanceChange(ctx, current, at)
+		case c.needsRebuild(current.record):
+			err = c.beginRebuild(ctx, current)
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
 				maintainedVersion, maintainedClusterVersion = current.version, clusterVersion

@@ -30,6 +30,8 @@ const (
 	indexTypesFormatVersion = 5
 	// lifetimeFormatVersion is used only with a table whose rows expire.
 	lifetimeFormatVersion = 6
+	// searchTermsFormatVersion is used only with a search index whose terms are not index.FirstTerms.
+	searchTermsFormatVersion = 7
 
 	storageTimeout = 10 * time.Second
 
@@ -51,6 +53,8 @@ type record struct {
 	IsEnforced bool `json:"isEnforced,omitzero"`
 	// IsHotfix means that the code of Target becomes active before its schema; see hotfix.go.
 	IsHotfix bool `json:"isHotfix,omitzero"`
+	// HasBegunRebuild keeps a rebuild of the search indexes that a row has refused from starting again; see terms.go.
+	HasBegunRebuild bool `json:"hasBegunRebuild,omitzero"`
 	// Refusal says why the last target was abandoned.
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
@@ -135,6 +139,9 @@ func (r *release) hasTypedIndex() bool {
 
 // getFormatVersion returns the lowest format version that has the content of r.
 func (r *record) getFormatVersion() int {
+	if r.Active.hasLaterTerms() || r.Target.hasLaterTerms() {
+		return searchTermsFormatVersion
+	}
 	if r.Active.hasLifetime() || r.Target.hasLifetime() {
 		return lifetimeFormatVersion
 	}
@@ -228,9 +235,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	var decoded record
 	err = json.Unmarshal(encoded, &decoded)
-	if decoded.FormatVersion > lifetimeFormatVersion {
+	if decoded.FormatVersion > searchTermsFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
-			"only up to version %d; upgrade it", decoded.FormatVersion, lifetimeFormatVersion)
+			"only up to version %d; upgrade it", decoded.FormatVersion, searchTermsFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog record: %w", err)

@@ -56,7 +56,21 @@ type Descriptor struct {
 	Type          Type
 	// ValueFields are the fields that a type other than Ordered sums, locates or searches.
 	ValueFields []Field
+	TermFormat  TermFormat // of a Search index
 }
+
+// TermFormat names the rules by which a Search index computes the terms of a text. It is stored.
+type TermFormat int
+
+// The term formats.
+const (
+	// FirstTerms are those of release 7038974d. They serve only until the index has been rebuilt.
+	FirstTerms TermFormat = iota
+	// TermsByCategory keeps symbols apart from words, and removes all invisible characters and optional marks.
+	TermsByCategory
+
+	LatestTerms = TermsByCategory
+)
 
 // Field is a column, or a part of a column, by which an index sorts.
 type Field struct {

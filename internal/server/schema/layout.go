@@ -1,6 +1,10 @@
 package schema
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/server/index"
+)
 
 // Layout is a Definition together with the ids under which its data is stored. It is the form
 // that the catalog keeps.
@@ -18,6 +22,8 @@ type TableLayout struct {
 	IndexIDs   []uint64        `json:"indexIds"` // parallel to Definition.Indexes
 	// Columns holds the field name of each column id, or "" for a column that no row sets.
 	Columns []string `json:"columns"`
+	// TermFormat is that of the table's search indexes, and 0 if it has none.
+	TermFormat index.TermFormat `json:"termFormat,omitzero"`
 }
 
 // GetDefinition returns the schema without its ids.
@@ -42,6 +48,11 @@ func (l Layout) ListIndexIDs() []uint64 {
 // its name and primary key stay the same, a column while its name does, and an index while its
 // entries do.
 func (l Layout) Evolve(definition Definition) Layout {
+	return l.EvolveWithTerms(definition, index.LatestTerms)
+}
+
+// EvolveWithTerms is Evolve for a cluster that may not support the latest terms.
+func (l Layout) EvolveWithTerms(definition Definition, termFormat index.TermFormat) Layout {
 	next := Layout{LastIndexID: l.LastIndexID}
 	allocateID := func() uint64 {
 		next.LastIndexID++
@@ -61,9 +72,12 @@ func (l Layout) Evolve(definition Definition) Layout {
 			PrimaryID:  previous.PrimaryID,
 			Columns:    assignColumns(previous.Columns, table.getAllFields()),
 		}
-		for _, index := range table.Indexes {
-			id := previous.findIndexID(&table, index, layout.IndexIDs)
-			if id == 0 {
+		for _, declared := range table.Indexes {
+			id := previous.findIndexID(&table, declared, layout.IndexIDs)
+			if declared.Type == index.Search {
+				layout.TermFormat = max(termFormat, previous.TermFormat)
+			}
+			if id == 0 || declared.Type == index.Search && layout.TermFormat != previous.TermFormat {
 				id = allocateID()
 			}
 			layout.IndexIDs = append(layout.IndexIDs, id)

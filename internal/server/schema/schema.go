@@ -133,7 +133,9 @@ func compileTable(layout *TableLayout) *Table {
 	}
 	table.Primary = table.compileIndex(definition, IndexDefinition{Name: PrimaryIndexName}, layout.PrimaryID)
 	for position, index := range definition.Indexes {
-		table.Indexes = append(table.Indexes, table.compileIndex(definition, index, layout.IndexIDs[position]))
+		compiled := table.compileIndex(definition, index, layout.IndexIDs[position])
+		compiled.TermFormat = layout.TermFormat
+		table.Indexes = append(table.Indexes, compiled)
 	}
 	return table
 }

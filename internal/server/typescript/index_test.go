@@ -108,7 +108,6 @@ func TestIndexTypes(t *testing.T) {
 		{`find((q) => q.search("state", "a"))`, `the searchField is \"shipper\"`},
 		{`find((q) => q.search("shipper", "a").eq("id", 1))`, `not one of filterFields`},
 		{`find((q) => q.search("shipper", "a").eq("state", 1))`, `expected a string, got a number`},
-		{`find((q) => q.search("shipper", "a ".repeat(17)))`, `the 17 terms of the search exceed the limit of 16`},
 		{`db.patch("offers", 1, { shipper: Array.from({ length: 1025 }, (_, n) => n).join(" ") })`, `1025 distinct terms of field \"shipper\" exceed the limit of 1024`},
 	}
 	for _, testCase := range cases {

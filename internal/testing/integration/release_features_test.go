@@ -77,6 +77,10 @@ func TestReleaseIndexesOfEachKindOpen(t *testing.T) {
 
 		// The stored entries of every index must be found again to be removed.
 		socket := dialSyncSocket(t, cluster)
+		waitUntil(t, "the search index has the latest terms", func() bool {
+			return strings.Contains(string(socket.requireQuery(t, "loads:search", object{"text": "acme foods"}).Value), "Acme™ Foods")
+		})
+		f.requireRevision(t, cluster, len(f.States))
 		require.Nil(t, f.runMutation(t, socket, "loads:writeLoads", object{"revision": 1}).Error)
 		require.JSONEq(t, string(f.States[0].Indexes), string(socket.requireQuery(t, "loads:readIndexes", object{}).Value))
 	})

@@ -14,6 +14,8 @@ const (
 	maxBatchSize = 4096
 	// entriesPerRow is about how many consecutive entries cost as much to read as one row.
 	entriesPerRow = 8
+	// maxListCount bounds the whole terms whose entries are read. The others are only checked in the rows.
+	maxListCount = 15
 )
 
 // query searches the keys that start with prefix.
@@ -26,7 +28,7 @@ type query struct {
 	matches    *index.Matches
 
 	required   signature
-	lists      []termList // of wholeTerms
+	lists      []termList // of the first of wholeTerms
 	unread     kv.Span    // of the entries of lastTerm, which are in the order of the ranks
 	matchCount int
 }
@@ -88,6 +90,8 @@ func (q *query) findMatches() error {
 	q.required.addStart(q.lastTerm)
 	for _, term := range q.wholeTerms {
 		q.required.addTerm(term)
+	}
+	for _, term := range q.wholeTerms[:min(len(q.wholeTerms), maxListCount)] {
 		span := newSpan(value.NewString(term).AppendKey(slices.Clip(q.prefix)))
 		q.lists, spans = append(q.lists, termList{unread: span}), append(spans, span)
 	}

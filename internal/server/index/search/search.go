@@ -6,8 +6,10 @@
 package search
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
@@ -15,11 +17,8 @@ import (
 	"github.com/readset/readset/internal/server/value"
 )
 
-// Limits of a text.
-const (
-	MaxRowTermCount   = 1024 // distinct terms
-	MaxQueryTermCount = 16
-)
+// MaxRowTermCount limits the distinct terms of a row.
+const MaxRowTermCount = 1024
 
 // Text is the Selector of an index.Range.
 type Text string
@@ -36,12 +35,12 @@ func (k Kind) listTerms(fields []value.Value) (terms []string, err error) {
 		elements, _ := tree.([]value.Tree)
 		for _, element := range elements {
 			text, _ := element.(string)
-			terms = appendTerms(terms, text, true)
+			terms = tokenizer{k.TermFormat}.appendTerms(terms, text, true)
 		}
 	} else {
 		var text value.Value
 		text, err = field.GetValue(fields)
-		terms = appendTerms(terms, text.Text, true)
+		terms = tokenizer{k.TermFormat}.appendTerms(terms, text.Text, true)
 	}
 	slices.Sort(terms)
 	return slices.Compact(terms), err
@@ -84,16 +83,19 @@ func (k Kind) FindMatches(reader index.Reader, selected index.Range, matches *in
 	if !isText {
 		return k.NewTypeError()
 	}
-	terms := appendTerms(nil, string(text), false)
-	if len(terms) > MaxQueryTermCount {
-		return function.NewLimitError("%v: the %d terms of the search exceed the limit of %d", k, len(terms), MaxQueryTermCount)
-	}
+	terms := tokenizer{k.TermFormat}.appendTerms(nil, string(text), false)
 	prefixes, err := filter.ListPrefixes(reader, k.Descriptor, selected)
 	if err != nil || len(terms) == 0 {
 		return err
 	}
+	lastTerm, wholeTerms := terms[len(terms)-1], terms[:len(terms)-1]
+	slices.SortFunc(wholeTerms, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) }) // long terms are rarer
+	wholeTerms = slices.Compact(wholeTerms)
+	if len(wholeTerms) > MaxRowTermCount {
+		return nil
+	}
 	for _, prefix := range prefixes {
-		search := query{Kind: k, reader: reader, prefix: prefix, wholeTerms: terms[:len(terms)-1], lastTerm: terms[len(terms)-1], matches: matches}
+		search := query{Kind: k, reader: reader, prefix: prefix, wholeTerms: wholeTerms, lastTerm: lastTerm, matches: matches}
 		if err := search.findMatches(); err != nil {
 			return err
 		}
