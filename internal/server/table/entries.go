@@ -40,6 +40,7 @@ func (s *Session) appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, ch
 			}
 			continue
 		}
+		s.recordRankedChange(target, change.primaryKey)
 		oldEntries, entries, err := s.listEntries(target, change)
 		if err != nil {
 			return nil, err

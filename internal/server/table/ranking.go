@@ -2,12 +2,10 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
-	"github.com/tidwall/btree"
-
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index"
 	"github.com/readset/readset/internal/server/value"
@@ -21,13 +19,13 @@ type ranking struct {
 	lastRank  []byte // of the last row returned
 	endRank   []byte // if not nil, of the last row to return
 
-	matches         []index.Match          // the rest of the latest batch
-	prefetchedCount int                    // of matches
-	earlierWrites   *btree.BTreeG[kv.Pair] // a copy of the session's writes at the latest batch, or nil without any
-	isExhausted     bool                   // no match follows matches
+	matches         []index.Match // the rest of the latest batch
+	prefetchedCount int           // of matches
+	isExhausted     bool          // no match of the latest batch follows matches
+	rewritten       rewrittenRows // since the latest batch
 }
 
-func newRanking(ranker index.Ranker, query *Query, expectedCount int) (*ranking, error) {
+func (s *Session) newRanking(ranker index.Ranker, query *Query, expectedCount int) (*ranking, error) {
 	if query.Selector == nil {
 		return nil, query.Index.NewTypeError()
 	}
@@ -37,32 +35,18 @@ func newRanking(ranker index.Ranker, query *Query, expectedCount int) (*ranking,
 	if expectedCount <= 0 || expectedCount > MaxReadCount {
 		expectedCount = math.MaxInt
 	}
-	return &ranking{ranker: ranker, selected: query.Range, batchSize: expectedCount}, nil
+	s.hasRanking = true
+	return &ranking{ranker: ranker, selected: query.Range, batchSize: expectedCount, rewritten: rewrittenRows{changeCount: len(s.rankedChanges)}}, nil
 }
 
-// readRankedRow is Next for a ranking. A row that the session has written since the latest batch may no longer match, so it starts another batch.
+// readRankedRow is Next for a ranking.
 func (it *Iterator) readRankedRow() (value.Row, error) {
 	session, r := it.session, it.ranking
-	if len(r.matches) == 0 && !r.isExhausted || len(r.matches) > 0 && it.isRewritten(r.matches[0]) {
-		if err := it.fetchMatches(); err != nil {
-			return nil, err
-		}
+	match, err := it.takeMatch()
+	if err != nil || match.Rank == nil {
+		return nil, cmp.Or(err, session.err)
 	}
-	if len(r.matches) == 0 || r.endRank != nil && bytes.Compare(r.matches[0].Rank, r.endRank) > 0 {
-		return nil, session.err
-	}
-	if r.prefetchedCount == 0 {
-		r.prefetchedCount = min(len(r.matches), maxBatchSize)
-		session.referenced.Reset()
-		for _, match := range r.matches[:r.prefetchedCount] {
-			session.referenced.add(it.appendMatchKey(session.referenced.buffer, match))
-		}
-		if err := session.prefetchKeys(session.referenced.keys); err != nil {
-			return nil, err
-		}
-	}
-	match := r.matches[0]
-	r.matches, r.prefetchedCount, r.lastRank = r.matches[1:], r.prefetchedCount-1, match.Rank
+	r.lastRank = match.Rank
 	session.key = it.appendMatchKey(session.key[:0], match)
 	row, err := session.read(session.key)
 	if err == nil && row == nil {
@@ -75,23 +59,58 @@ func (it *Iterator) appendMatchKey(dst []byte, match index.Match) []byte {
 	return append(append(dst, it.index.Table.Primary.Prefix...), match.PrimaryKey...)
 }
 
-func (it *Iterator) isRewritten(match index.Match) bool {
-	if it.session.writes == nil {
-		return false
+// takeMatch merges the batch with the rows that the session has written since. The match has a nil Rank at the end.
+func (it *Iterator) takeMatch() (index.Match, error) {
+	r := it.ranking
+	if err := it.rankRewrittenRows(); err != nil {
+		return index.Match{}, err
 	}
-	key := kv.Pair{Key: it.appendMatchKey(nil, match)}
-	write, isWritten := it.session.writes.Get(key)
-	if !isWritten || it.ranking.earlierWrites == nil {
-		return isWritten
+	for len(r.matches) > 0 && r.rewritten.hasRow(r.matches[0].PrimaryKey) {
+		r.dropFirstMatch()
 	}
-	earlier, wasWritten := it.ranking.earlierWrites.Get(key)
-	return !wasWritten || !bytes.Equal(write.Value, earlier.Value)
+	if len(r.matches) == 0 && !r.isExhausted {
+		if err := it.fetchMatches(); err != nil {
+			return index.Match{}, err
+		}
+	}
+	match, isRewritten := r.rewritten.getFirstMatch()
+	if len(r.matches) > 0 && (!isRewritten || bytes.Compare(r.matches[0].Rank, match.Rank) < 0) {
+		match, isRewritten = r.matches[0], false
+	}
+	switch {
+	case match.Rank == nil || r.endRank != nil && bytes.Compare(match.Rank, r.endRank) > 0:
+		return index.Match{}, nil
+	case isRewritten:
+		r.rewritten.setRank(match.PrimaryKey, nil)
+		return match, nil
+	}
+	err := it.prefetchMatches()
+	r.dropFirstMatch()
+	return match, err
+}
+
+func (r *ranking) dropFirstMatch() {
+	r.matches, r.prefetchedCount = r.matches[1:], max(r.prefetchedCount-1, 0)
+}
+
+// prefetchMatches does nothing while the row of the first match is prefetched.
+func (it *Iterator) prefetchMatches() error {
+	session, r := it.session, it.ranking
+	if r.prefetchedCount > 0 {
+		return nil
+	}
+	r.prefetchedCount = min(len(r.matches), maxBatchSize)
+	session.referenced.Reset()
+	for _, match := range r.matches[:r.prefetchedCount] {
+		session.referenced.add(it.appendMatchKey(session.referenced.buffer, match))
+	}
+	return session.prefetchKeys(session.referenced.keys)
 }
 
 // fetchMatches doubles the batch when one is used up, since a Ranker may read the earlier matches again.
 func (it *Iterator) fetchMatches() error {
 	r := it.ranking
-	if len(r.matches) == 0 && r.lastRank != nil && it.fetchedCount > 0 {
+	if r.lastRank != nil && it.fetchedCount > 0 {
 		r.batchSize = max(2*r.batchSize, minBatchSize)
 	}
 	matches := index.Matches{After: r.lastRank, Count: r.batchSize}
@@ -99,9 +118,7 @@ func (it *Iterator) fetchMatches() error {
 		return err
 	}
 	r.matches, r.prefetchedCount = matches.List(), 0
-	if it.session.writes != nil {
-		r.earlierWrites = it.session.writes.Copy() // shares the nodes until they are written
-	}
+	r.rewritten = rewrittenRows{changeCount: len(it.session.rankedChanges)}
 	r.isExhausted, it.fetchedCount = len(r.matches) < r.batchSize, it.fetchedCount+len(r.matches)
 	return nil
 }

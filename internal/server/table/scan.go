@@ -18,7 +18,7 @@ type Query struct {
 }
 
 // Iterator yields the rows of a Query in index order. It sees the session's writes, also those made
-// between calls of Next: a row that a write moves ahead of the iterator is yielded again. Over an index.Ranker, such a row may be missed.
+// between calls of Next: a row that a write moves ahead of the iterator is yielded again.
 type Iterator struct {
 	session    *Session
 	index      *schema.Index
@@ -55,7 +55,7 @@ func (s *Session) Scan(query *Query, expectedCount int) (*Iterator, error) {
 	iterator := s.newIterator(query.Index, query.Descending, expectedCount)
 	var err error
 	if ranker, isRanker := query.Index.Kind.(index.Ranker); isRanker {
-		iterator.ranking, err = newRanking(ranker, query, expectedCount)
+		iterator.ranking, err = s.newRanking(ranker, query, expectedCount)
 	} else {
 		iterator.spans, err = query.Index.Kind.AppendSpans(iterator.spans[:0], query.Range)
 	}

@@ -50,6 +50,9 @@ type Session struct {
 	lastRow    patch.RowID
 	deltaID    aggregate.DeltaID // zero until the first write to an aggregate index
 
+	hasRanking    bool           // the session has scanned an index.Ranker
+	rankedChanges []rankedChange // since hasRanking was set
+
 	hasSubqueries bool
 	nestingError  *function.Error // see function.Subquery; the run throws it, even if the function has caught it
 

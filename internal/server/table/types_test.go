@@ -475,3 +475,47 @@ func TestRankedLoopOverItsOwnRowsReadsEachOnce(t *testing.T) {
 	}
 	require.Less(t, session.usage.readCount, 20*rowCount)
 }
+
+func TestEachStepOfARankedLoopSeesEveryWrite(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newOfferFixture(t)
+		f.commitOffers(t, f.offers, 40)
+		session := f.open(function.Mutation)
+		selectorIndex := rapid.IntRange(0, 3).Draw(t, "selectorIndex")
+		query, _ := f.drawConditions(t, 1+selectorIndex/2)
+		query.Selector = []any{
+			geo.Circle{MaxMeters: math.Inf(1)}, geo.Rectangle{South: -50, West: -100, North: 50, East: 50}, search.Text("a"), search.Text("a b"),
+		}[selectorIndex]
+		iterator, err := session.Scan(query, rapid.SampledFrom([]int{0, 1, 4}).Draw(t, "expectedCount"))
+		require.NoError(t, err)
+		for range 40 {
+			for range rapid.IntRange(0, 3).Draw(t, "writeCount") {
+				f.writeOffer(t, session, f.offers)
+			}
+			reference, err := session.Scan(query, 1)
+			require.NoError(t, err)
+			reference.ranking.narrowToPage(iterator.ranking.lastRank, nil, false)
+			expected, err := reference.Next()
+			require.NoError(t, err)
+			actual, err := iterator.Next()
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+func TestRankedLoopThatMovesEachRowReadsLinearly(t *testing.T) {
+	const rowCount = 500
+	f := newOfferFixture(t)
+	f.insertOffers(rowCount, func(id float64) offer { return offer{id: id, text: "acme steel works"} })
+	session := f.open(function.Mutation)
+	iterator, err := session.Scan(&Query{Index: f.offers.Indexes[2], Range: index.Range{Selector: search.Text("acme")}}, LoopBatchSize)
+	require.NoError(t, err)
+	for id := range rowCount {
+		row, err := iterator.Next()
+		require.NoError(t, err)
+		require.Equal(t, value.NewNumber(float64(id)), f.decode(row)[0])
+		require.NoError(t, session.Put(f.offers, offer{id: float64(id), text: "acme"}.listFields()))
+	}
+	require.Less(t, session.usage.readCount, 20*rowCount)
+}
