@@ -28,7 +28,7 @@ func (t *Table[Row]) Put(ctx *MutationContext, row *Row) error {
 // Replace overwrites the row that has the primary key of *row, or fails if there is none.
 func (t *Table[Row]) Replace(ctx *MutationContext, row *Row) error {
 	return t.write(ctx, row, func(session *table.Session, target *schema.Table, fields []value.Value) error {
-		return session.Replace(target, target.GetPrimaryKey(fields), fields)
+		return session.Replace(target, target.GetPrimaryKey(fields), fields, nil)
 	})
 }
 

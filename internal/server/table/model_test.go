@@ -202,7 +202,7 @@ func writeRandomly(t *rapid.T, f *fixture, session *Session, rows model) {
 	case 1:
 		err, isValid = session.Insert(f.loads, fields), !exists
 	case 2:
-		err, isValid = session.Replace(f.loads, key[:], fields), exists
+		err, isValid = session.Replace(f.loads, key[:], fields, nil), exists
 	case 3:
 		assignment := Assignment{ColumnID: rapid.IntRange(rateID, noteID).Draw(t, "column")}
 		assignment.Value = fields[assignment.ColumnID]

@@ -54,16 +54,29 @@ func (s *Session) Put(table *schema.Table, fields []value.Value) error {
 }
 
 // Replace overwrites the row with the primary key, or fails if there is none. fields has one
-// element per column, and may lack the primary key.
-func (s *Session) Replace(table *schema.Table, key, fields []value.Value) error {
+// element per column, and may lack the primary key. If the caller's own declaration of the table is not nil, a
+// field that both fields and declaration lack keeps its value.
+func (s *Session) Replace(table *schema.Table, key, fields []value.Value, declaration *schema.TableDefinition) error {
 	return s.update(table, key, func(oldFields []value.Value) []value.Value {
 		for _, column := range table.Primary.Columns {
 			if fields[column.ID].Kind == value.Absent {
 				fields[column.ID] = oldFields[column.ID]
 			}
 		}
+		for id, oldField := range oldFields {
+			if declaration != nil && fields[id].Kind == value.Absent && oldField.Kind != value.Absent && isUndeclared(table, id, declaration) {
+				fields[id] = oldField
+			}
+		}
 		return fields
 	})
+}
+
+// isUndeclared reports whether a column is a current field of table that declaration lacks.
+func isUndeclared(table *schema.Table, columnID int, declaration *schema.TableDefinition) bool {
+	name := table.Columns[columnID].Name
+	current := table.FindColumn(name)
+	return current != nil && current.ID == columnID && !slices.ContainsFunc(declaration.Fields, func(field schema.Field) bool { return field.Name == name })
 }
 
 // Patch changes some fields of the row with the primary key, or fails if there is none.

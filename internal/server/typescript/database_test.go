@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -305,4 +306,20 @@ func TestLoopsThatKeepNothingRunInBoundedMemory(t *testing.T) {
 			require.Equal(t, fmt.Sprint(rowCount), app.requireValue("app:"+name, "{}"))
 		})
 	}
+}
+
+func TestReplaceKeepsTheFieldsThatTheBundleDoesNotDeclare(t *testing.T) {
+	app := newTestApp(t, `export const replace = mutation(async ({ db }) => {
+		await db.insert("loads", { id: "a", depot: "d", rate: 1, truck: "t", hazard: "3" });
+		await db.replace("loads", "a", { depot: "e", rate: 2 });
+		return db.get("loads", "a");
+	});`)
+	code := app.program.(*program).code
+	extended := schema.Definition{Tables: slices.Clone(code.GetDefinition().Tables)}
+	loads := extended.FindTable("loads")
+	loads.Fields = append(slices.Clone(loads.Fields), schema.Field{Name: "hazard", Validator: &schema.Validator{Type: schema.TypeString}, IsOptional: true})
+	var err error
+	app.program, err = code.Bind(schema.Compile(schema.Layout{}.Evolve(extended), nil))
+	require.NoError(t, err)
+	require.JSONEq(t, `{"id":"a","depot":"e","rate":2,"hazard":"3"}`, app.requireValue("app:replace", "{}"))
 }

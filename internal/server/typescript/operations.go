@@ -201,7 +201,7 @@ func (i *instance) executeOperation(pending *operation) (quickjs.Value, error) {
 	case operationPatch:
 		return quickjs.Undefined, i.session.Patch(target, pending.key, pending.assignments)
 	case operationReplace:
-		return quickjs.Undefined, i.session.Replace(target, pending.key, pending.listFields())
+		return quickjs.Undefined, i.session.Replace(target, pending.key, pending.listFields(), i.code.definition.FindTable(target.Name))
 	default:
 		existed, err := i.session.Delete(target, pending.key)
 		return quickjs.NewBoolean(existed), err
