@@ -22,13 +22,14 @@ type destination struct {
 }
 
 type shipment struct {
-	ID        int          `json:"id"`
-	Reference *string      `json:"reference"`
-	State     state        `json:"state"`
-	Tags      []state      `json:"tags,omitempty"`
-	Drop      *destination `json:"drop"`
-	Origin    position     `json:"origin,omitzero"`
-	Route     []position   `json:"route"`
+	ID        int                `json:"id"`
+	Reference *string            `json:"reference"`
+	State     state              `json:"state"`
+	Tags      []state            `json:"tags,omitempty"`
+	Drop      *destination       `json:"drop"`
+	Origin    position           `json:"origin,omitzero"`
+	Route     []position         `json:"route"`
+	Crew      map[string]*string `json:"crew"`
 }
 
 func TestUniqueNestedAndArrayIndexes(t *testing.T) {
@@ -77,6 +78,7 @@ func TestUniqueNestedAndArrayIndexes(t *testing.T) {
 func TestIndexedPathThatWouldMissRowsIsRefused(t *testing.T) {
 	for path, expected := range map[string]string{
 		"drop.gate":       "stores nil as null",
+		"crew.driver":     "give the map the element type string",
 		"drop.note":       "is omitted with the zero value",
 		"origin.latitude": "is omitted with the zero value",
 		"drop.due":        "must be a string, bool",

@@ -107,6 +107,9 @@ func (c *Codec) checkIndexedPath(name string, path []string) error {
 		return nil
 	}
 	if c.getStoredKind() == reflect.Map {
+		if c.element.goType.Kind() == reflect.Pointer && isScalar(c.element.element.kind) {
+			return fmt.Errorf("field %q stores nil as null, so a query for nil would find nothing; give the map the element type %v", name, c.element.element.goType)
+		}
 		return c.element.checkIndexedPath(name, path[1:])
 	}
 	member := c.findField(path[0])
