@@ -3,6 +3,9 @@ package readset
 import (
 	"fmt"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -34,6 +37,11 @@ func (f Field[T]) Format(state fmt.State, verb rune) {
 
 // MarshalJSON implements json.Marshaler through Get.
 func (f Field[T]) MarshalJSON() ([]byte, error) { return codec.Marshal(f.Get()) }
+
+// MarshalJSONTo is MarshalJSON with the options of encoder, which may refuse invalid UTF-8.
+func (f Field[T]) MarshalJSONTo(encoder *jsontext.Encoder) error {
+	return json.MarshalEncode(encoder, f.Get())
+}
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (f *Field[T]) UnmarshalJSON(text []byte) error {

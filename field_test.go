@@ -378,3 +378,21 @@ func TestResultDoesNotDependOnWhetherTheRunIsTraced(t *testing.T) {
 	a.mutate("meters:put", newMeter("zero", 0))
 	require.Equal(t, a.node.MustCall(t, "meters:level", "{}"), a.subscribe(newCall("meters:level", "{}"))())
 }
+
+func TestInvalidTextInANestedFieldIsRefused(t *testing.T) {
+	type contact struct{ Name readset.Field[string] }
+	type driver struct {
+		ID      int `json:"id"`
+		Contact contact
+	}
+	a := newLiveApp(t)
+	drivers := readset.NewTable[driver](a.App, "drivers", "id")
+	invalid := contact{readset.NewField("M\xfcller")}
+	readset.Mutation(a.App, "drivers:put", func(ctx *readset.MutationContext, _ struct{}) (string, error) {
+		_, scheduleErr := ctx.RunAfter(time.Hour, "drivers:notify", invalid)
+		return fmt.Sprint(drivers.Put(ctx, &driver{Contact: invalid}), scheduleErr), drivers.Put(ctx, &driver{Contact: contact{readset.NewField("\uFFFD")}})
+	})
+	readset.InternalMutation(a.App, "drivers:notify", func(*readset.MutationContext, contact) (bool, error) { return true, nil })
+	a.start(1)
+	require.Equal(t, 2, strings.Count(a.node.MustCall(t, "drivers:put", "{}"), "not valid Unicode"))
+}
