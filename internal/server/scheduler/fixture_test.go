@@ -140,14 +140,14 @@ func parseKey(call *function.Call) []byte {
 	return []byte(key)
 }
 
-// getValue follows values of the form "->key", and throws on the value "throw".
+// getValue follows values of the form "->key", and throws on the value "throw", which a Detail may follow.
 func getValue(call *function.Call) (function.Outcome, error) {
 	value, err := call.Snapshot.Get(parseKey(call))
 	if next, isLink := strings.CutPrefix(string(value), "->"); isLink {
 		value, err = call.Snapshot.Get([]byte(next))
 	}
-	if string(value) == "throw" {
-		return function.Outcome{Thrown: function.NewError(errorcode.FunctionError, "thrown")}, err
+	if detail, isThrown := strings.CutPrefix(string(value), "throw"); isThrown {
+		return function.Outcome{Thrown: &function.Error{Code: errorcode.FunctionError, Message: "thrown", Detail: detail}}, err
 	}
 	return function.Outcome{Value: value}, err
 }

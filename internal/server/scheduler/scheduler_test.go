@@ -153,6 +153,16 @@ func TestThrownErrorIsALabeledResult(t *testing.T) {
 	})
 }
 
+func TestThrownErrorHasTheDetailOfItsOwnRun(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "a"))
+		for _, detail := range []string{"first", "second"} {
+			f.write("a", "throw"+detail)
+			require.Equal(t, detail, r.results[len(r.results)-1].Thrown.Detail)
+		}
+	})
+}
+
 func TestInvalidRequestsEndTheSubscription(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.program["internal"] = &functiontest.Function{Internal: true, Body: getValue}

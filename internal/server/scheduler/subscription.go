@@ -58,7 +58,7 @@ func (r *Result) isEqual(outcome *function.Outcome) bool {
 		return r.Thrown == outcome.Thrown && bytes.Equal(r.Value, outcome.Value)
 	}
 	return r.Thrown.Code == outcome.Thrown.Code && r.Thrown.Message == outcome.Thrown.Message &&
-		bytes.Equal(r.Thrown.Data, outcome.Thrown.Data)
+		r.Thrown.Detail == outcome.Thrown.Detail && bytes.Equal(r.Thrown.Data, outcome.Thrown.Data)
 }
 
 // StatusSink receives what a subscription reports besides results. The next result ends both states.
