@@ -8,6 +8,9 @@ import (
 	"github.com/readset/readset/internal/protocol"
 )
 
+// maxLeaseCheckDelay bounds the timer of a lease, which stands still while the machine is suspended.
+const maxLeaseCheckDelay = time.Second
+
 // IsStale reports whether the last value that onUpdate has got may lack a commit that was acknowledged over
 // Options.MaxStaleness ago. It is also true while the subscription has no value, is disconnected, or cannot advance.
 // Any goroutine may call it. It reads the clock, so unlike a Stale update it never waits for other callbacks.
@@ -53,7 +56,7 @@ func (c *connection) recordHeartbeat(heartbeat *protocol.Response) {
 	}
 }
 
-// checkLease tells the subscriptions if the lease has lapsed or recovered, and runs again at its expiry.
+// checkLease tells the subscriptions if the lease has lapsed or recovered, and runs again by its expiry.
 func (c *connection) checkLease(now int64) {
 	client, expiry := c.client, c.lease.getExpiry()
 	if isLapsed := now >= expiry; isLapsed != c.isLapsed {
@@ -68,7 +71,7 @@ func (c *connection) checkLease(now int64) {
 	if c.isLapsed || c.closeCause != nil {
 		return
 	}
-	c.leaseTimer = time.AfterFunc(time.Duration(expiry-now)*time.Millisecond, func() {
+	c.leaseTimer = time.AfterFunc(min(time.Duration(expiry-now)*time.Millisecond, maxLeaseCheckDelay), func() {
 		client.mutex.Lock()
 		defer client.mutex.Unlock()
 		c.checkLease(client.clock.readMillis())

@@ -136,6 +136,22 @@ func TestSuspensionEndsTheLeaseBeforeAnyTimerFires(t *testing.T) {
 	})
 }
 
+func TestCallbackIsToldThatASuspensionHasEndedALongLease(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.servers[testURLs[0]].sendsHeartbeats = false
+		m.connect(Options{URLs: testURLs[:1], MaxStaleness: time.Minute})
+		log := m.subscribeWithCallbackTime(func(UpdateKind) time.Duration { return 0 })
+		m.send(protocol.Response{Type: protocol.TypeResult, ID: 1, Timestamp: 5, Value: []byte("1")})
+		m.client.mutex.Lock()
+		machine := &steppingHost{Host: m.client.clock.host}
+		m.client.clock.host = machine
+		m.client.mutex.Unlock()
+		machine.offset.Add(int64(time.Hour))
+		m.advanceTime(maxLeaseCheckDelay)
+		require.Equal(m.t, []UpdateKind{Changed, Stale}, log.listKinds())
+	})
+}
+
 func TestLabelWithAStaleMarkIsNeverCurrent(t *testing.T) {
 	runWithLease(t, func(m *mockCluster, _ *mockServer) {
 		log := m.subscribeWithCallbackTime(func(UpdateKind) time.Duration { return 0 })
