@@ -33,7 +33,7 @@ test("maxStalenessMs outside its range is refused", (t) => {
 
 const MINUTE_MS = 60_000;
 
-/** Connects a client with a lease of 10 minutes, whose clocks only the test advances. No timer of that length fires. */
+/** Connects a client with a lease of 10 minutes, whose clocks only the test advances. */
 async function connectWithMockClocks(t: TestContext) {
   const clock = { monotonicMs: 0, suspendedMs: 0 };
   const [getMonotonicTime, getWallTime] = [performance.now.bind(performance), Date.now.bind(Date)];
@@ -69,6 +69,16 @@ test("a listener is told of the end of the lease, of its renewal, and of a label
   await waitUntil(() => states.length === 2);
   await connection.send(makeRenewal(), { type: "unchanged", id, timestamp: 2, stale: true });
   assert.deepEqual(states, ["1", "1 stale", "1", "2 stale"]);
+});
+
+test("a listener is told that a suspension has ended the lease, although no line arrives", async (t) => {
+  const { client, connection, clock } = await connectWithMockClocks(t);
+  const states: boolean[] = [];
+  client.subscribe("m:q", {}, ({ isStale }) => states.push(isStale));
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 1, value: "x" });
+  clock.suspendedMs += 11 * MINUTE_MS;
+  await waitUntil(() => states.length > 1);
+  assert.deepEqual(states, [false, true]);
 });
 
 test("a listener is told of the renewal that ends a lapse which only getState has shown", async (t) => {

@@ -133,6 +133,16 @@ test("an aborted mutation is in doubt only if it was sent", async (t) => {
   await Promise.all([sent, queued, last, assert.rejects(client.mutate("m:m"), { code: "closed" })]);
 });
 
+test("arguments whose content JSON would lose are refused", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  for (const value of [new Date(NaN), new Blob(["a"]), new ArrayBuffer(1), Promise.resolve(1), new Error("a")]) {
+    const reply = client.mutate("m:m", { values: [value] }, { signal: AbortSignal.timeout(30_000) });
+    await assert.rejects(reply, { code: "invalid_arguments" });
+  }
+  client.mutate("m:m", { values: [new Date(0), {}, Object.create(null), null] }).catch(() => undefined);
+  assert.deepEqual((await connection.receive())["args"], { values: ["1970-01-01T00:00:00.000Z", {}, {}, null] });
+});
+
 test("the queue is bounded", async (t) => {
   const { client } = await connectToMock(t);
   for (let count = 0; count < 10_000; count++) client.mutate("m:m").catch(() => undefined);

@@ -54,3 +54,40 @@ test("a change of user drops the previous values of queries and pages", async (t
     assert.equal(client.subscribe("m:q", {}, undefined, { keepPreviousValue }).getState().value, undefined);
   }
 });
+
+test("a previous value loses an optimistic update when its mutation fails", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const options = { ...KEEP, initialNumItems: 1 };
+  const first = [
+    client.subscribe("m:q", { n: 1 }, undefined, KEEP),
+    client.subscribePaginated("m:q", { n: 1 }, options),
+  ];
+  const value = { page: ["a"], isDone: true, continueCursor: "" };
+  await connection.send(
+    ...(await connection.receiveMany(2)).map(({ id }) => ({ type: "result", id, timestamp: 5, value })),
+  );
+  const updated = { ...value, page: ["b"] };
+  const failure = assert.rejects(
+    client.mutate("m:m", {}, { optimisticUpdate: (store) => store.updateQuery("m:q", () => updated) }),
+  );
+  const { id } = await connection.receive();
+  const shown: unknown[] = [];
+  const query = client.subscribe("m:q", { n: 2 }, (state) => (shown[0] = [state.value, state.isOptimistic]), KEEP);
+  const list = client.subscribePaginated(
+    "m:q",
+    { n: 2 },
+    options,
+    (state) => (shown[1] = [state.results, state.isOptimistic]),
+  );
+  for (const subscription of first) subscription.close();
+  assert.deepEqual(
+    [query.getState().value, list.getState().results, list.getState().isOptimistic],
+    [updated, ["b"], true],
+  );
+  await connection.send(makeErrorLine(id, "function_error", { timestamp: 6 }));
+  await failure;
+  assert.deepEqual(shown, [
+    [value, false],
+    [["a"], false],
+  ]);
+});

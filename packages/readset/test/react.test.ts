@@ -44,3 +44,18 @@ test("the state for server rendering and hydration does not depend on the client
   }
   assert.equal(renderToString(createElement(ReadsetProvider, { client }, createElement(Status))), "connecting 0 0");
 });
+
+test(
+  "a mutation that a child's effect starts has the optimistic update of the same render",
+  NEEDS_BROWSER,
+  async (t) => {
+    const [server, browser] = [await startMockServer(t), await launchBrowser()];
+    t.after(() => browser.close());
+    const [page, calls] = [await browser.newPage(), [] as string[]];
+    page.on("console", (message) => message.text().startsWith("call") && calls.push(message.text()));
+    await page.goto(`${await servePage(t, "effects.tsx")}/?url=${server.url}`);
+    await page.getByText("Next").click();
+    await waitUntil(() => calls.length === 2);
+    assert.deepEqual(calls, ["call 1, render 1", "call 2, render 2"]);
+  },
+);

@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { createRequestId, createSingleProcessStorage, ReadsetClient, type MutationStorage } from "readset/client";
 import { acquireFreeLocks } from "../src/client/locks";
+import { PartitionedStorage } from "../src/client/partitioned-storage";
 import { getRequestTimeMs } from "../src/client/protocol";
 import { getQueueName } from "../src/client/record";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
@@ -366,6 +367,65 @@ test("restored and old mutations are sent after the storage was cleared", async 
   storage.items.clear();
   advanceClock(t, 2 * DAY_MS);
   assert.deepEqual(await receiveFunctionNames(await connect(), 2), ["m:a", "m:b"]);
+});
+
+/** As `AsyncStorage` on Android does, it stores text as UTF-8, and cannot read a value above 2 MiB. */
+function limitValueSize(t: TestContext, storage: MemoryStorage): void {
+  t.mock.method(storage, "getItem", (key: string) => {
+    const bytes = Buffer.from(storage.items.get(key) ?? "");
+    return bytes.length > 2 << 20 ? Promise.reject(new Error("row too large")) : Promise.resolve(bytes.toString());
+  });
+}
+
+test("a mutation above the size that the storage can read is restored, and leaves no part behind", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  limitValueSize(t, storage);
+  const first = await startClient();
+  // In one of the two, a part would end within a surrogate pair.
+  const texts = ["", "x"].map((start) => start + "🚚".repeat(700_000));
+  for (const text of texts) first.client.mutate("m:large", { text }).catch(() => undefined);
+  await storeMutations(first.client);
+  first.client.close();
+  const { client, connect } = await startClient();
+  const connection = await connect();
+  await waitUntil(() => connection.unreadLines.length > 0 || client.getConnectionState().storageError);
+  assert.equal(client.getConnectionState().storageError, undefined);
+  for (const text of texts) {
+    const { id, args } = await connection.receive();
+    assert.ok((args as { text: string }).text === text);
+    await connection.send(makeReplyLine(id));
+  }
+  await waitUntil(() => storage.listRecords().length === 0);
+});
+
+test("a large write that is cut off keeps the previous value, and its parts are removed later", async (t) => {
+  const [items, previous] = [new Map<string, string>(), "a".repeat(600_000)];
+  await new PartitionedStorage(new MemoryStorage(items)).setItem("kept", previous);
+  for (const key of ["kept", "new"]) {
+    const crashing = new MemoryStorage(items);
+    crashing.beforeWrite = (value) => void (value?.startsWith("{") && crashing.crash());
+    await new PartitionedStorage(crashing).setItem(key, "b".repeat(600_000));
+  }
+  advanceClock(t, 2 * DAY_MS);
+  const storage = new PartitionedStorage(new MemoryStorage(items));
+  assert.deepEqual([await storage.getAllKeys(), (await storage.getItem("kept")) === previous], [["kept"], true]);
+  await storage.removeItem("kept");
+  assert.equal(items.size, 0);
+});
+
+test("known issue, expected to fail: an unreadable record of an earlier release blocks the queue", async (t) => {
+  const { storage, startClient } = await startUsedDevice(t);
+  const [key, text] = [...storage.items].find(([, value]) => value.includes("m:a"))!;
+  storage.items.set(key, text.replace('"args":{}', `"args":{"text":"${"x".repeat(3 << 20)}"}`));
+  limitValueSize(t, storage);
+  const { client, connect } = await startClient();
+  const { unreadLines } = await connect();
+  await Promise.race([
+    client.mutate("m:b").catch(() => undefined),
+    waitUntil(() => client.getConnectionState().status === "closed" || unreadLines.length > 0),
+  ]);
+  assert.ok(client.getConnectionState().storageError!.message.includes(key));
+  assert.throws(() => assert.equal(unreadLines[0]?.["function"], "m:b"));
 });
 
 test("format version 1 is restored, and a damaged record is reported and kept", async (t) => {

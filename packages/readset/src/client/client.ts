@@ -108,7 +108,7 @@ export class ReadsetClient {
   /** The last subscription with `keepPreviousValue: true`, by its kind and functions. */
   readonly #lastObservers = new Map<string, unknown>();
   readonly #storesMutations: boolean;
-  readonly #paginators = new Set<{ reset(): void; dropPreviousValue(): void; close(): void }>();
+  readonly #paginators = new Set<{ refresh(): void; reset(): void; dropPreviousValue(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
   /** The caller of each action in progress, by a controller that `close` and a change of the user abort. */
@@ -312,6 +312,7 @@ export class ReadsetClient {
         onPostponed: () => layer && this.#registry.unpinLayer(layer),
         onSettled: (outcome) => {
           if (layer) this.#registry.settleLayer(layer, outcome instanceof Error ? 0 : outcome.timestamp);
+          if (layer?.hasFailed) for (const paginator of this.#paginators) paginator.refresh();
           this.#updateState({});
           if (outcome instanceof Error) reject(outcome);
           else resolve(outcome as Reply<never>);

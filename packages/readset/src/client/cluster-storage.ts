@@ -1,4 +1,5 @@
 import { getRuntimeLock, tryProcessLock, type TryLock } from "./locks.js";
+import { PartitionedStorage } from "./partitioned-storage.js";
 import { hashText } from "./protocol.js";
 import { checkStorage, IndexedDbStorage, type MutationStorage } from "./storage.js";
 import { TimedStorage } from "./timed-storage.js";
@@ -33,7 +34,8 @@ export class ClusterStorage {
       );
     }
     this.tryLock = tryLock ?? tryProcessLock;
-    this.items = new TimedStorage(items);
+    // IndexedDB reads values of any size, and a page that unloads has time for only one write.
+    this.items = new TimedStorage(items instanceof IndexedDbStorage ? items : new PartitionedStorage(items));
   }
 
   reportFailure(action: string, cause: unknown): void {

@@ -18,6 +18,8 @@ import { Watchdog } from "./watchdog.js";
 
 /** A client that is not on its first server dials it after a seventh to all of this time, to see if it has room. */
 const MAX_FAILBACK_DELAY_MS = 70_000;
+/** Timers stand still while a device is suspended, so a long timer would report the end of a lease late. */
+const MAX_LEASE_CHECK_DELAY_MS = 1000;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
@@ -329,10 +331,11 @@ export class Connection {
     if (nowMs >= previousExpiryMs || lease.expiryMs < previousExpiryMs) this.#checkLease(lease, true);
   }
 
-  /** Runs again at the expiry of `lease`, which renewals have usually extended by then. */
+  /** Runs again by the expiry of `lease`, which renewals have usually extended by then. */
   #checkLease(lease: Lease, hasChanged: boolean): void {
     const remainingMs = lease.expiryMs - this.clock.readMs();
-    if (remainingMs > 0) this.#setTimer("lease", remainingMs, () => this.#checkLease(lease, false));
+    if (remainingMs > 0)
+      this.#setTimer("lease", Math.min(remainingMs, MAX_LEASE_CHECK_DELAY_MS), () => this.#checkLease(lease, false));
     if (hasChanged || remainingMs <= 0) this.#listener.handleLeaseChange();
   }
 

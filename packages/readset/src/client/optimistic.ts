@@ -43,6 +43,10 @@ export class OptimisticLayer {
     });
   }
 
+  get hasFailed(): boolean {
+    return this.commitTimestamp === 0;
+  }
+
   affects(stream: Stream): boolean {
     return stream.calls.some((call) => this.#updates.some(({ functionName }) => functionName === call.function));
   }

@@ -127,7 +127,7 @@ export class Outbox {
       if (locks.size > 0) listing = new KeyListing(await items.getAllKeys());
       const keys = listing.keys.filter((key) => locks.has(getQueueName(key)));
       keys.sort((a, b) => getPosition(a) - getPosition(b));
-      const texts = await Promise.all(keys.map((key) => items.getItem(key)));
+      const texts = await Promise.all(keys.map((key) => this.#readRecord(key)));
       const lastKey = keys.filter((key) => key.startsWith(this.#queuePrefix)).pop();
       this.#queueName ??= lastKey ? getQueueName(lastKey) : await this.#createQueue();
       for (const [name, release] of locks) this.#locks.set(name, release);
@@ -136,6 +136,13 @@ export class Outbox {
       await releaseLocks(locks);
       throw error;
     }
+  }
+
+  /** Its error names `key`, so that an app can remove a record that its storage will never read. */
+  #readRecord(key: string): Promise<string | null | undefined> {
+    return this.storage.items.getItem(key).catch((cause: unknown) => {
+      throw new Error(`cannot read the record ${key}: ${String(cause)}`, { cause });
+    });
   }
 
   async #createQueue(): Promise<string> {

@@ -68,9 +68,24 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     this.#group = this.#subscribe([{ cursor: null, numItems: initialNumItems }]);
   }
 
-  protected toPreviousState({ results, status }: PaginatedState<Item>): PaginatedState<Item> | undefined {
-    const hasResults = status !== "LoadingFirstPage" && status !== "Failed";
-    return hasResults ? { ...FIRST_PAGE_STATE, results, isStale: true, isPreviousValue: true } : undefined;
+  createPreviousStateReader(): (() => PaginatedState<Item>) | undefined {
+    const { results, status, isOptimistic } = this.getOwnState();
+    if (status === "LoadingFirstPage" || status === "Failed") return undefined;
+    const readPages = (status === "LoadingMore" ? this.#previous! : this.#group).createPreviousStateReader()!;
+    let shownPages = this.#shownPages;
+    let state: PaginatedState<Item> = {
+      ...FIRST_PAGE_STATE,
+      results,
+      isOptimistic,
+      isStale: true,
+      isPreviousValue: true,
+    };
+    return () => {
+      const { value: pages, isOptimistic } = readPages();
+      if (pages !== shownPages) state = { ...state, results: pages!.flatMap(({ page }) => page), isOptimistic };
+      shownPages = pages;
+      return state;
+    };
   }
 
   protected getOwnState(): PaginatedState<Item> {
@@ -105,6 +120,11 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     const pages = [...this.#pages.slice(0, -1), { ...this.#pages.at(-1)!, endCursor: cursor }];
     if (pages.length === MAX_GROUP_SIZE) mergeSmallestNeighbors(pages, results);
     this.#replaceGroup([...pages, { cursor, numItems }], true);
+  }
+
+  /** Follows a failed mutation, which may change a previous value while the group is still loading. */
+  refresh(): void {
+    this.deliverState(FIRST_PAGE_STATE);
   }
 
   /** Starts again from the first page. */

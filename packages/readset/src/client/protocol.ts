@@ -121,13 +121,23 @@ export function decodeError(body: ErrorBody): ReadsetError {
 
 /** Returns JSON with sorted keys, so that equal values have equal text. It refuses what JSON would alter silently. */
 export function stringifyCanonical(root: unknown): string {
-  return JSON.stringify(root, (key, value: unknown) => {
+  return JSON.stringify(root, function (this: Record<string, unknown>, key, value: unknown) {
+    if (value === null && getClassName(this[key]) === "Date") throw new TypeError(`"${key}" is an invalid Date`);
     if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`"${key}" is ${value}`);
     if (typeof value === "function") throw new TypeError(`"${key}" is a function`);
     if (value instanceof Map || value instanceof Set) throw new TypeError(`"${key}" is a ${value.constructor.name}`);
     if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
-    return Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)));
+    const entries = Object.entries(value);
+    if (entries.length === 0 && getClassName(value) !== "Object") {
+      throw new TypeError(`"${key}" has the class ${getClassName(value)}, whose content JSON would lose`);
+    }
+    return Object.fromEntries(entries.sort(([a], [b]) => (a < b ? -1 : 1)));
   });
+}
+
+/** Returns "Object" for an instance of an app's own class. */
+function getClassName(value: unknown): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
 }
 
 /** Returns a copy of `calls`, which later changes to the caller's objects do not affect. */

@@ -22,6 +22,8 @@ export class View {
   readonly observers = new Set<{ refresh(): void; dropPreviousValue(): void; close(): void }>();
   /** What `state` shows. */
   snapshot: Snapshot | undefined;
+  /** The optimistic updates that `state` shows. */
+  layers: readonly OptimisticLayer[] = [];
   /** The stream had no snapshot to pin for a mutation in flight, so the mutation's update cannot be applied. */
   isMissingUpdate = false;
   /** If the stream has a newer snapshot than `snapshot`, when that one was pinned. */
@@ -53,6 +55,7 @@ export class View {
       (this.isMissingUpdate && !isHeldBack) ||
       (snapshot !== stream.snapshot && pinning?.isOverdue === true);
     this.snapshot = snapshot;
+    this.layers = layers;
     this.heldBackSince = snapshot === stream.snapshot ? undefined : pinning?.pinnedAt;
     this.state = { value, error, timestamp, isStale, isOptimistic: value !== undefined && layers.length > 0 };
   }
@@ -61,7 +64,11 @@ export class View {
     const inputs = [snapshot?.values, ...layers];
     if (inputs.length === this.#inputs.length && isShallowEqual(inputs, this.#inputs)) return this.state.value;
     this.#inputs = inputs;
-    return snapshot?.values?.map((value, index) =>
+    return snapshot?.values && this.applyLayers(snapshot.values, layers);
+  }
+
+  applyLayers(values: readonly unknown[], layers: readonly OptimisticLayer[]): readonly unknown[] {
+    return values.map((value, index) =>
       layers.reduce((updated, layer) => layer.apply(updated, this.stream.calls[index]!), value),
     );
   }
@@ -75,8 +82,8 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   #deliveredState: State | undefined;
   /** A caller of `getState` has seen another state than `#deliveredState`, as during a lapse of the lease that has since ended. */
   #hasUndeliveredRead = false;
-  /** Replaces the state until that has loaded. */
-  #previousState: State | undefined;
+  /** Its result replaces the state until that has loaded. */
+  #readPreviousState: (() => State) | undefined;
   readonly #waiters = new Set<() => void>();
 
   constructor(private readonly listener: (state: State) => void) {}
@@ -89,27 +96,31 @@ export abstract class Observer<State extends { timestamp: number }> implements S
 
   #computeState(): State {
     const state = this.getOwnState();
-    if (!this.isLoading()) this.#previousState = undefined;
-    return this.#previousState ?? state;
+    if (!this.isLoading()) this.#readPreviousState = undefined;
+    return this.#readPreviousState?.() ?? state;
   }
 
   /** Returns what a subscription that replaces this one shows while it loads, or undefined if this one shows no value. */
   getStateToKeep(): State | undefined {
-    const state = this.getState();
-    return this.#previousState ?? this.toPreviousState(state);
+    return this.#getReaderToKeep()?.();
   }
 
   keepValueOf(previous: Observer<State> | undefined): void {
-    this.#previousState = previous?.getStateToKeep();
+    this.#readPreviousState = previous && previous.#getReaderToKeep();
+  }
+
+  #getReaderToKeep(): (() => State) | undefined {
+    return this.isLoading() ? this.#readPreviousState : this.createPreviousStateReader();
   }
 
   /** Follows a change of the user. */
   dropPreviousValue(): void {
-    this.#previousState = undefined;
+    this.#readPreviousState = undefined;
   }
 
   protected abstract getOwnState(): State;
-  protected abstract toPreviousState(state: State): State | undefined;
+  /** The reader returns the own value as a previous value, without the updates of mutations that have since failed. */
+  abstract createPreviousStateReader(): (() => State) | undefined;
   /** Asks the server for a label of `timestamp` or later. */
   abstract requestTimestamp(timestamp: number): void;
   /** Returns the error with which the server ended the subscription for good. */
@@ -180,8 +191,20 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     queueMicrotask(() => this.refresh());
   }
 
-  protected toPreviousState({ value }: QueryState<Value>): QueryState<Value> | undefined {
-    return value === undefined ? undefined : { ...LOADING_STATE, value, isStale: true, isPreviousValue: true };
+  createPreviousStateReader(): (() => QueryState<Value>) | undefined {
+    const [{ value, isOptimistic }, values] = [this.getOwnState(), this.view.snapshot?.values];
+    if (value === undefined || !values) return undefined;
+    let { layers } = this.view;
+    let state: QueryState<Value> = { ...LOADING_STATE, value, isOptimistic, isStale: true, isPreviousValue: true };
+    return () => {
+      if (!layers.some(({ hasFailed }) => hasFailed)) return state;
+      layers = layers.filter(({ hasFailed }) => !hasFailed);
+      return (state = {
+        ...state,
+        value: this.select(this.view.applyLayers(values, layers)),
+        isOptimistic: layers.length > 0,
+      });
+    };
   }
 
   protected getOwnState(): QueryState<Value> {

@@ -5,7 +5,7 @@ import {
   createElement,
   useCallback,
   useContext,
-  useEffect,
+  useInsertionEffect,
   useMemo,
   useRef,
   useSyncExternalStore,
@@ -159,7 +159,8 @@ export function useMutation<Mutation extends MutationReference>(
   const client = useReadset();
   const functionName = getFunctionName(mutation);
   const latestOptions = useRef(options);
-  useEffect(() => {
+  // It precedes the effects of children, which may call the function.
+  useInsertionEffect(() => {
     latestOptions.current = options;
   });
   return useCallback(

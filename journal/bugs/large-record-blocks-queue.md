@@ -1,0 +1,9 @@
+# One large stored mutation blocked its user's queue for good
+
+- **Found:** An independent test with a storage that cannot read a value above 2 MiB, as `AsyncStorage` on Android. After one mutation of 2.5 MB, every start rejected new mutations, in 3 of 3 runs. No device was used.
+- **Cause:** The client wrote a record that it could not read back, and a restore fails as a whole so that no mutation overtakes a stored one.
+- **Fix:** In a storage other than IndexedDB, a value above 500,000 characters is stored in parts, and takes effect with its manifest. Smaller records are unchanged. A client of 7038974d reports such a record as damaged, and keeps it.
+- **Rejected:** Skipping a record after several failed reads. The client cannot tell such a record from a storage that fails for a while, and would then run mutations out of order.
+- **Cost:** While a large record gets its request id, the storage holds it twice.
+- **Open:** A record of that size from an earlier release still blocks the queue. `storageError` now names its key, which the app can remove.
+- **Tests:** `storage.test.ts`.
