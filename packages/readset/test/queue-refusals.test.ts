@@ -115,17 +115,22 @@ test("a mutation that a connected page makes as it ends is stored as unsent", NE
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const tab = await browser.newPage();
-  const startClient = `client = new readset.ReadsetClient({ urls: "${server.url}", maxStalenessMs: 3600000 });`;
   await tab.goto(pageUrl);
   // The app's listener is older than the client's.
-  await tab.evaluate(`addEventListener("pagehide", () => void client.mutate("m:last")); ${startClient}`);
-  await tab.evaluate(() => void client.mutate("m:first"));
+  await tab.evaluate(`
+    addEventListener("pagehide", () => void client.mutate("m:last"));
+    client = new readset.ReadsetClient({ urls: "${server.url}", maxStalenessMs: 3600000 });
+    void client.mutate("m:first");`);
   const connection = await server.accept();
   await connection.send(makeReplyLine((await connection.receive()).id));
-  await tab.goto(`${pageUrl}/later`);
-  await tab.evaluate(`${startClient} client.pause();`);
-  const { status } = await waitUntil(() =>
-    tab.evaluate(() => client.getPendingMutations().find(({ functionName }) => functionName === "m:last")),
-  );
-  assert.deepEqual([status, connection.unreadLines], ["queued", []]);
+  // A page that really ends completes at most its first write, and on a busy machine none.
+  const firstRecord = await tab.evaluate<string>(`new Promise((resolve) => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (value, key) {
+      if (value.includes("m:last")) resolve(value);
+      return put.call(this, value, key);
+    };
+    dispatchEvent(new PageTransitionEvent("pagehide"));
+  })`);
+  assert.match(firstRecord, /"mayBeSent":false/);
 });

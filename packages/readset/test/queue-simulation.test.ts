@@ -70,7 +70,7 @@ interface CallHistory {
   /** The wall clock has stepped by this much since a client first listed a request id or the status "sent". */
   requestIdAgeMs: number;
   wasCleared: boolean;
-  /** It was stored while its client had no connection. */
+  /** It was restored, or waited in the storage for a connection. */
   wasBacklog: boolean;
   /** Of its promise, and from every `onRestoredOutcome`. */
   outcomes: { code: string; message: string }[];
@@ -119,7 +119,8 @@ async function runScenario(scenario: Scenario, seed: number): Promise<void> {
       for (const { functionName, isStored, isRestored, requestId, status } of pending) {
         const call = calls.get(functionName)!;
         call.wasStored ||= isStored && (!isRestored || status === "queued");
-        call.wasBacklog ||= isStored && client.getConnectionState().status !== "connected";
+        call.wasBacklog ||=
+          isRestored || (isStored && status === "queued" && client.getConnectionState().status !== "connected");
         call.hasRequestId ||= requestId !== undefined || status === "sent";
       }
     });
@@ -242,7 +243,7 @@ function checkHistory(scenario: Scenario, calls: CallHistory[], commits: Simulat
       // On a full storage, an id may be an hour from its expiry at its first attempt.
       const minRetryMs = scenario.storageFaults.length > 0 ? HOUR_MS : (scenario.retentionMs ?? 24 * HOUR_MS);
       const mayFail = call.requestIdAgeMs >= minRetryMs;
-      const isRateLimited = !call.wasBacklog && outcomes.some(({ message }) => message.includes("rate_limited"));
+      const isRateLimited = !call.wasBacklog && outcomes.some(({ code }) => code === "rate_limited");
       const isExcused = !call.wasStored || mayBeAborted || call.wasCleared || mayFail || isRateLimited;
       assert.ok(isExcused, `${description} was stored, and is lost`);
       continue;

@@ -180,6 +180,8 @@ export class MutationQueue {
       if (line.error.code !== "sequence_aborted" || this.#failureCount === 0) this.#backOff(line.error.retryAfterMs);
     } else {
       this.#failureCount = 0;
+      // The record of this refusal excludes every attempt with the same id, also one that had no answer.
+      if (line.type === "error" && line.error.code === "rate_limited") mutation.isInDoubt = false;
       if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
       else if (line.timestamp !== undefined) this.#finish(mutation, decodeError(line.error));
       else if (outlastsRefusal(mutation, line.error)) this.#waitForRateLimit(mutation, line.error.retryAfterMs);
@@ -224,16 +226,15 @@ export class MutationQueue {
   /** Makes the mutations that have certainly not run unsent again, so that no id expires while they wait, and returns them. */
   #withdrawUnusedRequestIds(): QueuedMutation[] {
     const unused = this.#mutations.filter(
-      ({ id, unsentRecord, isInDoubt }) => unsentRecord && !isInDoubt && !this.#inFlight.has(id),
+      ({ id, unsentRecord, isInDoubt, isCancelled }) =>
+        unsentRecord && !isInDoubt && !isCancelled && !this.#inFlight.has(id),
     );
     for (const mutation of unused) this.#withdrawRequestId(mutation);
     return unused;
   }
 
-  /** The record of the refusal excludes every attempt with the same id, also one that had no answer. */
   #waitForRateLimit(mutation: QueuedMutation, retryAfterMs = 0): void {
     this.#isRateLimited = true;
-    mutation.isInDoubt = false;
     mutation.entry!.refusedId = mutation.record.requestId;
     mutation.unsentRecord = { ...mutation.record, requestId: createRequestId(), mayBeSent: false };
     mutation.rateLimitTimer = setTimeout(
