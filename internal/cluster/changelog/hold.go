@@ -13,6 +13,8 @@ const (
 	MaxLag = time.Hour
 	// holdInterval is how far a position advances before its hold follows.
 	holdInterval = time.Minute
+	// compactionCount is half of the protections that storage takes.
+	compactionCount = 128
 )
 
 // Protector is the part of a storage client that a Hold needs.
@@ -43,16 +45,31 @@ func (h *Hold) Advance(position kv.Timestamp, timeout time.Duration) error {
 	return err
 }
 
-// Leave passes the hold of a reader that ends to an id that all readers at its position share. The number of protections is limited,
-// and a consumer may reconnect often.
-func (h *Hold) Leave(timeout time.Duration) error {
-	if h.position == 0 {
+// CompactHolds keeps the holds of readers that have ended, or whose process has, from filling the limited table of protections. Once
+// that is half full, it passes each hold with the Margin of h to an id that all readers at its position share. A reader that
+// still runs takes its own id again when it advances.
+func (h *Hold) CompactHolds(protections []*wire.SnapshotProtection, timeout time.Duration) error {
+	if len(protections) < compactionCount {
 		return nil
 	}
-	if err := h.Protector.SetSnapshotProtection(h.newProtection(h.position, h.position), timeout); err != nil {
-		return err
+	isShared := map[kv.Timestamp]bool{}
+	for _, protection := range protections {
+		position := protection.Timestamp + kv.Timestamp(h.Margin.Microseconds())
+		shared := h.newProtection(position, position)
+		if protection.Expiry != shared.Expiry || protection.Id == shared.Id {
+			continue
+		}
+		if !isShared[position] {
+			if err := h.Protector.SetSnapshotProtection(shared, timeout); err != nil {
+				return err
+			}
+			isShared[position] = true
+		}
+		if err := h.Protector.SetSnapshotProtection(&wire.SnapshotProtection{Id: protection.Id}, timeout); err != nil {
+			return err
+		}
 	}
-	return h.Release(timeout)
+	return nil
 }
 
 // Release ends the hold of a reader that cannot resume.

@@ -2,11 +2,13 @@ package kvclient
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/discovery"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -47,11 +49,23 @@ func (r *router) GetClusterVersion() clusterversion.Version {
 	return clusterversion.Decode(r.activeVersion.Load())
 }
 
-// GetClusterID returns 0 until the client has found the cluster.
-func (r *router) GetClusterID() uint64 {
+// GetClusterInfo returns the newest that the client has learned, which is immutable, or nil until it has found the cluster.
+func (r *router) GetClusterInfo() *wire.ClusterInfo {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.clusterID
+	return r.info
+}
+
+// ListRegionSpans returns ascending spans that tile kv.KeySpace, and that end where the client knows of the end of a region.
+func (r *router) ListRegionSpans() (spans []kv.Span) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	end := kv.KeySpace.End
+	for _, known := range slices.Backward(r.table.segments) {
+		spans, end = append(spans, kv.Span{Start: known.start, End: end}), known.start
+	}
+	slices.Reverse(spans)
+	return spans
 }
 
 // observeFailure makes the router ask for routes more often if failure shows that a route was wrong.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/admin"
@@ -49,7 +50,7 @@ type ChangeLine struct {
 // changeStore is what a stream needs beyond kv.Store.
 type changeStore interface {
 	changelog.Protector
-	GetClusterID() uint64
+	GetClusterInfo() *wire.ClusterInfo
 }
 
 // changeStream is one response. It reads one window of timestamps at a time, past the cache and the feed of the subscriptions.
@@ -76,7 +77,6 @@ func (s *Service) serveChanges(request admin.Request) (any, error) {
 	if err := stream.start(request.Parameters); err != nil {
 		return nil, err
 	}
-	defer func() { _ = stream.hold.Leave(time.Second) }() // otherwise the hold stays under its own id
 	request.Writer.Header().Set("Content-Type", "application/jsonl")
 	request.Writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the lines back
 	var err error
@@ -113,8 +113,12 @@ func (c *changeStream) start(parameters url.Values) error {
 	if !hasChangeLog {
 		return function.NewError(errorcode.InvalidRequest, "this server's storage keeps no change log")
 	}
-	c.clusterID = fmt.Sprintf("%016x", store.GetClusterID())
+	info := store.GetClusterInfo()
+	c.clusterID = fmt.Sprintf("%016x", info.ClusterId)
 	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
+	if err := c.hold.CompactHolds(info.SnapshotProtections, storageTimeout); err != nil {
+		return err
+	}
 	if fromText := parameters.Get("from"); fromText != "" {
 		from, restored, err := c.parsePastTime(fromText, fresh)
 		if err != nil {

@@ -122,31 +122,25 @@ func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, archiveIdentity: w.identity, CatalogVersion: to.CatalogVersion}
 	header.ClockLagMillis = kv.GetClockLag(w.client).Milliseconds()
 	writer := chunkWriter{location: w.location, namePrefix: fmt.Sprintf("%s-%016x", segment.getPrefix(), rand.Uint64()), addBytes: func(int64) {}}
-	scan, isIdle := changelog.NewScan(w.client, []kv.Span{kv.KeySpace}, segment.from, segment.to), to.CatalogVersion == w.end.CatalogVersion
-	for !scan.IsDone() {
-		var versions []changelog.Version
-		if err := w.retryRequest(ctx, func(timeout time.Duration) (err error) {
-			versions, err = scan.ReadPage(timeout)
-			return err
-		}); err != nil {
-			return err
+	isIdle := to.CatalogVersion == w.end.CatalogVersion
+	scan := orderedScan{Options: w.Options, store: w.client, segment: segment, visit: func(version changelog.Version) error {
+		if keyspace.ClusterState.Contains(version.Key) {
+			return nil
 		}
-		for _, version := range versions {
-			if keyspace.ClusterState.Contains(version.Key) {
-				continue
-			}
-			isIdle = false
-			if variablestore.Span.Contains(version.Key) { // a secret
-				header.VariablesTimestamp = min(cmp.Or(header.VariablesTimestamp, version.Timestamp), version.Timestamp)
-			} else if err := writer.addPair(ctx, encodeVersion(version)); err != nil {
-				return err
-			}
+		isIdle = false
+		if variablestore.Span.Contains(version.Key) { // a secret
+			header.VariablesTimestamp = min(cmp.Or(header.VariablesTimestamp, version.Timestamp), version.Timestamp)
+			return nil
 		}
+		return writer.addPair(ctx, encodeVersion(version))
+	}}
+	if err := scan.run(ctx, w.client.ListRegionSpans()); err != nil {
+		return err
 	}
 	if isIdle && segment.to-segment.from < kv.Timestamp(maxIdleSegmentLength.Microseconds()) {
 		return nil
 	}
-	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, scan.MaxRequestMillis, w.client.GetClusterVersion()
+	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, scan.maxRequestMillis, w.client.GetClusterVersion()
 	if err := w.describeCatalog(ctx, header, to); err != nil {
 		return err
 	}

@@ -49,6 +49,11 @@ type process struct {
 	err    error // valid once exited is closed
 }
 
+// clearedVariables say how a node of another cluster is reached. The command that starts a local cluster decides that itself.
+var clearedVariables = []string{
+	"READSET_CERTS_DIR=", "READSET_TLS_CERT_FILE=", "READSET_TLS_KEY_FILE=", "READSET_ADVERTISE=", "READSET_ADVERTISE_URL=", "READSET_SOURCE_IP=",
+}
+
 // Start runs the node's command. The previous process, if any, must have ended.
 func (n *Node) Start() error {
 	if n.IsRunning() {
@@ -61,7 +66,7 @@ func (n *Node) Start() error {
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	command.Env = slices.Concat([]string{"READSET_DRAIN_DELAY=0s"}, os.Environ(), n.cluster.options.Environment) // there is no load balancer
+	command.Env = slices.Concat([]string{"READSET_DRAIN_DELAY=0s"}, os.Environ(), clearedVariables, n.cluster.options.Environment) // there is no load balancer
 	running, started := &process{exited: make(chan struct{})}, make(chan error)
 	go func() {
 		runtime.LockOSThread() // the child dies with this thread

@@ -1,0 +1,7 @@
+# Restarts of servers with change streams blocked backups for an hour
+
+- **Found:** An independent check of a record of requests. After 16 restarts with 16 streams, all 256 protections were taken.
+- **Cause:** Each stream holds versions under a random id, which only the end of its handler passed to a shared id.
+- **Fix:** That step is gone. A stream that starts while the table is half full passes the holds of all streams to the shared ids of their minutes.
+- **Rejected:** Shared ids from the start. No stream could end a hold that it has passed, so storage would always keep an hour of versions.
+- **Test:** `TestHoldsOfEndedReadersStayButDoNotFillTheTable`.
