@@ -16,6 +16,9 @@ const (
 	tickInterval = 100 * time.Millisecond
 )
 
+// GetTimeLimit implements function.Native.
+func (*boundFunction) GetTimeLimit() time.Duration { return timeLimit }
+
 // timedSnapshot fails once a run exceeds timeLimit. Reading the clock on each call would cost as
 // much as the read, so a timer adds up the time. A tick during a read is not charged: waiting for a
 // stalled region is no fault of the function, and table.MaxReadCount bounds the reads.

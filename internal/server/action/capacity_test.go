@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server"
@@ -140,4 +142,38 @@ func TestActionThatNeedsMoreThanAllMemoryFails(t *testing.T) {
 		return buffer.length;
 	});`))
 	require.Contains(t, f.requireFailure(f.admin, "app:grow", nil, errorcode.LimitExceeded).Message, "more than the 8.0 MiB")
+}
+
+// stampCountingStore counts fresh stamps, of which each attempt of a job takes one.
+type stampCountingStore struct {
+	kv.Store
+	stampCount atomic.Int64
+}
+
+func (s *stampCountingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	s.stampCount.Add(1)
+	return s.Store.GetFreshStamp(timeout)
+}
+
+func TestScanPassesTheBacklogOfAnActionWithoutAttempts(t *testing.T) {
+	t.Parallel()
+	const jobCount = 10_000
+	config := servertest.NewConfig()
+	store := &stampCountingStore{Store: config.Store}
+	config.Store, config.ActionMemoryBytes, config.JobLeaseDuration = store, 4<<20, time.Hour
+	f := startServer(t, config)
+	require.NoError(t, f.deployModule("app", `
+		export const wait = action(() => new Promise((resolve) => setTimeout(resolve, 1e6)));
+		export const mark = mutation(() => {});
+		export const schedule = mutation({ args: { name: v.string(), count: v.number() }, handler: async (ctx, { name, count }) => {
+			for (let index = 0; index < count; index++) await ctx.scheduler.runAfter(0, name);
+		} });`))
+	for range jobCount / 500 {
+		_, err := f.admin.Mutate(t.Context(), "app:schedule", object{"name": "app:wait", "count": 500})
+		require.NoError(t, err)
+	}
+	_, err := f.admin.Mutate(t.Context(), "app:schedule", object{"name": "app:mark", "count": 1})
+	require.NoError(t, err)
+	f.waitForMetric(`readset_scheduled_mutations_total{outcome="committed"} 1`)
+	require.Less(t, store.stampCount.Load(), int64(jobCount/2))
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -117,23 +118,42 @@ type snapshotReader struct {
 	commitTimestamps map[kv.TransactionID]kv.Timestamp
 }
 
-func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.ReadResult, error) {
+func (r *snapshotReader) readPage(span kv.Span, describeKey func([]byte) string) (kv.ReadResult, error) {
 	page, err := r.readAfterCommits(span)
 	if errors.Is(err, kv.ErrUnavailable) && !r.ignoresLocks {
 		r.ignoresLocks = true
-		return r.readPage(exported, span)
+		return r.readPage(span, describeKey)
 	} else if err != nil {
 		return kv.ReadResult{}, err
 	}
 	if len(page.LockedKeys) > 0 && !r.isSalvage {
 		return kv.ReadResult{}, fmt.Errorf("the row %s is written by a transaction whose outcome only an unavailable region knows; restore that region's majority, "+
-			"or pass --salvage to omit such transactions, although the rows may then be inconsistent", describeRow(exported, page.LockedKeys[0]))
+			"or pass --salvage to omit such transactions, although the rows may then be inconsistent", describeKey(page.LockedKeys[0]))
 	}
 	for _, key := range page.LockedKeys {
 		r.lockedKeys = append(r.lockedKeys, kv.ReadRange{Span: kv.Span{Start: key}, IgnoresLocks: true})
-		r.doubtEvents = append(r.doubtEvents, ExportEvent{RowInDoubt: describeRow(exported, key)})
+		r.doubtEvents = append(r.doubtEvents, ExportEvent{RowInDoubt: describeKey(key)})
 	}
 	return page, nil
+}
+
+// SalvageSpans reads spans at the stamp as an export with --salvage does, and calls visit until that returns false. It returns the
+// keys that lack the write of a transaction in doubt.
+func SalvageSpans(store kv.Store, at kv.Stamp, spans []kv.Span, visit func(kv.Pair) bool) (keysInDoubt [][]byte, _ error) {
+	reader := snapshotReader{store: store, at: at, timestamp: at.Timestamp, isSalvage: true, commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
+	for _, span := range spans {
+		for span.Start != nil {
+			page, err := reader.readPage(span, hex.EncodeToString)
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(page.Pairs, func(pair kv.Pair) bool { return !visit(pair) }) {
+				return nil, nil
+			}
+			keysInDoubt, span.Start = append(keysInDoubt, page.LockedKeys...), page.ResumeKey
+		}
+	}
+	return keysInDoubt, reader.checkDoubts()
 }
 
 // readAfterCommits returns a page that lacks no write of a transaction that is known to have committed.
@@ -224,7 +244,7 @@ func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *sch
 	isPreviousWritten := make(chan bool, 1)
 	isPreviousWritten <- true
 	for span := exported.Primary.GetSpan(); span.Start != nil && ctx.Err() == nil; {
-		page, err := reader.readPage(exported, span)
+		page, err := reader.readPage(span, func(key []byte) string { return describeRow(exported, key) })
 		if err != nil {
 			return cmp.Or(pages.Wait(), err)
 		}

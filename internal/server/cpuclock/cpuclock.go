@@ -64,15 +64,13 @@ func (c *clock) read() time.Duration {
 // advanceUntilIdle imitates a goroutine that computes: it spends a time slice, and then waits in the run
 // queue that preempted goroutines wait in.
 func (c *clock) advanceUntilIdle() {
-	counts := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
 	for isAdvancing := true; isAdvancing; {
 		startTime, startCPUTime := time.Now(), process.GetCPUTime()
 		time.Sleep(timeSlice)
 		runtime.Gosched()
-		metrics.Read(counts)
 		step := estimateShare(round{
 			wallTime: time.Since(startTime), cpuTime: process.GetCPUTime() - startCPUTime,
-			competitorCount: int(counts[0].Value.Uint64()+counts[1].Value.Uint64()) - 1, processorCount: runtime.GOMAXPROCS(0),
+			competitorCount: CountCompetitors(), processorCount: runtime.GOMAXPROCS(0),
 		})
 		c.mutex.Lock()
 		c.elapsed, c.stepTime = c.elapsed+step, time.Now()
@@ -80,6 +78,13 @@ func (c *clock) advanceUntilIdle() {
 		c.isAdvancing = isAdvancing
 		c.mutex.Unlock()
 	}
+}
+
+// CountCompetitors returns the number of goroutines, other than the caller, that are running or runnable.
+func CountCompetitors() int {
+	counts := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(counts)
+	return int(counts[0].Value.Uint64()+counts[1].Value.Uint64()) - 1
 }
 
 // round is one pass of the clock's goroutine through the run queue.

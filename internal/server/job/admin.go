@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 )
@@ -17,7 +18,12 @@ import (
 type Filter struct {
 	State    jobstore.State
 	Function string
+	// IsSalvage lists a job whose transaction is in doubt with the state InDoubt, instead of failing.
+	IsSalvage bool
 }
+
+// InDoubt is the listed state of a job that is written by a transaction whose outcome only an unavailable region knows. It is not stored.
+const InDoubt jobstore.State = "in-doubt"
 
 // VisitJobs calls visit for the jobs that match filter at one snapshot, until it returns false. The
 // pending jobs come last, by due time.
@@ -32,17 +38,31 @@ func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error 
 	default:
 		return function.NewError(errorcode.InvalidRequest, "the state must be one of %q, got %.100q", jobstore.States, filter.State)
 	}
-	return r.visitPairs(spans, func(pair kv.Pair) (bool, error) {
+	visitPair := func(pair kv.Pair) bool {
 		if jobstore.IsMarker(pair.Key) {
-			return true, nil
+			return true
 		}
 		job, err := jobstore.Decode(pair)
 		if err != nil { // it may match any filter
-			return visit(jobstore.DescribeUndecodable(pair.Key, err)), nil
+			return visit(jobstore.DescribeUndecodable(pair.Key, err))
 		}
 		isMatch := (filter.State == "" || job.State == filter.State) && (filter.Function == "" || job.Function == filter.Function)
-		return !isMatch || visit(job), nil
-	})
+		return !isMatch || visit(job)
+	}
+	if !filter.IsSalvage {
+		return r.visitPairs(spans, func(pair kv.Pair) (bool, error) { return visitPair(pair), nil })
+	}
+	at, err := r.Store.GetFreshStamp(storageTimeout)
+	if err = cmp.Or(err, function.CheckNotRestoring(at)); err != nil {
+		return err
+	}
+	keysInDoubt, err := bulk.SalvageSpans(r.Store, at, spans, visitPair)
+	for _, key := range keysInDoubt {
+		if !jobstore.IsMarker(key) && !visit(&jobstore.Job{ID: jobstore.GetID(key), State: InDoubt}) {
+			break
+		}
+	}
+	return err
 }
 
 // visitPairs reads spans at one fresh snapshot, past the cache, until visit returns false.

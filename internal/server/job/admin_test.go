@@ -71,3 +71,36 @@ func TestUndecodableJobHidesNoOther(t *testing.T) {
 	require.ElementsMatch(t, ids, []string{jobs[0].ID.String(), jobs[1].ID.String()})
 	require.ErrorContains(t, jobs[0].Failure, "undecodable")
 }
+
+// doubtingStore has a lock in doubt on the first pending job.
+type doubtingStore struct{ kv.Store }
+
+func (s doubtingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	results, err := s.Store.Read(at, ranges, timeout)
+	for index, result := range results {
+		if !jobstore.QueueSpan.Contains(ranges[index].Span.Start) || len(result.Pairs) == 0 {
+			continue
+		}
+		if !ranges[index].IgnoresLocks {
+			return nil, kv.ErrUnavailable
+		}
+		results[index].LockedKeys, results[index].Pairs = [][]byte{result.Pairs[0].Key}, result.Pairs[1:]
+	}
+	return results, err
+}
+
+func TestSalvageListsTheJobsBesideOneInDoubt(t *testing.T) {
+	c := newCluster(t)
+	doubtfulID := c.scheduleInAnHour()
+	laterID := strings.Trim(c.schedule(`{"name":"later","delayMillis":7200000}`), `"`)
+	c.newIdleRunner(doubtingStore{c.store})
+	_, err := c.listJobs(job.Filter{})
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+	jobs, err := c.listJobs(job.Filter{IsSalvage: true})
+	require.NoError(t, err)
+	states := map[string]jobstore.State{}
+	for _, listed := range jobs {
+		states[listed.ID.String()] = listed.State
+	}
+	require.Equal(t, map[string]jobstore.State{doubtfulID: job.InDoubt, laterID: jobstore.Pending}, states)
+}

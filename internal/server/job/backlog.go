@@ -30,6 +30,17 @@ func (r *Runner) addToBacklog(ctx context.Context, shortage noCapacityError, key
 	}
 }
 
+// tryJoinBacklog adds the claimed key to the backlog of its function, if that has one. The scan thus passes the job without a transaction.
+func (r *Runner) tryJoinBacklog(functionName string, key []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keys, exists := r.backlogs[functionName]
+	if exists {
+		r.backlogs[functionName] = append(keys, key)
+	}
+	return exists
+}
+
 // takeFromBacklog returns up to maxCount keys. It removes the backlog instead if that is empty.
 func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]byte, exists bool) {
 	r.mutex.Lock()

@@ -36,16 +36,18 @@ var errJobGone = errors.New("the job has run or was canceled")
 // attempt runs the job at one key of the queue.
 type attempt struct {
 	*Runner
-	key       []byte
-	seed      [32]byte    // of every run, so that a retry draws the keys that it has reserved
-	slotTimer *time.Timer // releases the attempt's slot; nil before the first run
+	key         []byte
+	seed        [32]byte // of every run, so that a retry draws the keys that it has reserved
+	abandoned   chan abandonment
+	isAbandoned bool
+	guard       guardState
+	slotTimer   *time.Timer // releases the attempt's slot; nil before the first run
 
 	job             *jobstore.Job       // as last read
 	schedule        recurrence.Schedule // of job, if it is recurring
 	usedRecurrences *recurrences        // in which schedule was looked up
 	clock           boundedClock        // as of the snapshot of job
 	reservation     *action.Reservation // for an action, from the first run that has leased it, since any run may be the one that commits
-	lease           *lease              // of the run that has committed, or nil
 }
 
 // jobChange is what one run of an attempt's transaction does to its job. It is zero if that run only dequeues the job.
@@ -54,12 +56,52 @@ type jobChange struct {
 	// failed is the job after a failure of a function of the kind failedKind.
 	failed     *jobstore.Job
 	failedKind function.Kind
-	isDelayed  bool // for another run of its recurring action
+	guard      *guardLease // see guard.go
+	isDelayed  bool        // for another run of its recurring action
 }
 
-// run returns an error with outcomeRetried.
-func (a *attempt) run(ctx context.Context) (outcome, error) {
-	rand.Read(a.seed[:])
+// abandonment passes an attempt, with its slot, to a successor.
+type abandonment struct {
+	successor *attempt
+	failure   *function.Error
+}
+
+// runAttempt makes one attempt of the job at key, for which the caller has taken a slot, and releases that slot. It returns a lease with
+// outcomeLeased, and an error with outcomeRetried. It does not wait for a run that cannot be stopped.
+func (r *Runner) runAttempt(ctx context.Context, key []byte) (outcome, *lease, error) {
+	first := &attempt{Runner: r, key: key, abandoned: make(chan abandonment, 1)}
+	rand.Read(first.seed[:])
+	type commitResult struct {
+		change jobChange
+		err    error
+	}
+	results := make(chan commitResult, 1)
+	go func() {
+		change, err := first.commitWithGuard(ctx)
+		results <- commitResult{change, err}
+	}()
+	current, result := first, commitResult{}
+	select {
+	case result = <-results:
+	case handover := <-first.abandoned:
+		current, result.err = handover.successor, handover.failure
+	}
+	final, leased, err := current.finish(ctx, result.change, result.err)
+	if current.stopSlotTimer() {
+		<-r.slots
+	}
+	return final, leased, err
+}
+
+// abandon is called inside a run of the transaction, which must then fail with errAbandoned.
+func (a *attempt) abandon(failure *function.Error) {
+	successor := *a
+	successor.slotTimer, a.isAbandoned = nil, true
+	a.abandoned <- abandonment{&successor, failure}
+}
+
+// commitCurrentJob is commitJob, and follows the deploys that change a recurring job.
+func (a *attempt) commitCurrentJob(ctx context.Context) (jobChange, error) {
 	change, err := a.commitJob(ctx)
 	for count := 0; count < maxRecurrenceUpdateCount && errors.Is(err, errRecurrencesOutdated); count++ {
 		_ = a.updateRecurrences(a.usedRecurrences) // its error may concern only another job, and maintainRecurrences logs it
@@ -68,27 +110,34 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		}
 		change, err = a.commitJob(ctx)
 	}
+	return change, err
+}
+
+// finish stores a failure of the job. change and err are from commitWithGuard.
+func (a *attempt) finish(ctx context.Context, change jobChange, err error) (outcome, *lease, error) {
 	if failure := findFailure(err); failure != nil {
 		change, err = a.commitFailure(failure)
 	}
 	if err == nil && change.lease != nil {
-		a.lease = change.lease
-		return outcomeLeased, nil
+		return outcomeLeased, change.lease, nil
+	}
+	if err != nil && !errors.Is(err, errJobGone) {
+		a.releaseGuard()
 	}
 	a.reservation.Release()
 	switch {
 	case err == nil && change.failed != nil:
-		return a.logFailure(change.failedKind, change.failed), nil
+		return a.logFailure(change.failedKind, change.failed), nil, nil
 	case err == nil && change.isDelayed:
-		return outcomeRescheduled, nil
+		return outcomeRescheduled, nil, nil
 	case err == nil:
-		return outcomeCommitted, nil
+		return outcomeCommitted, nil, nil
 	case errors.Is(err, errJobGone):
-		return outcomeLost, nil
+		return outcomeLost, nil, nil
 	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.As(err, new(noCapacityError)):
 		a.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
-	return outcomeRetried, err
+	return outcomeRetried, nil, err
 }
 
 // transact holds a slot while body runs, and for at most slotIdleTimeout afterwards.
@@ -97,7 +146,11 @@ func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobCh
 		if !a.stopSlotTimer() {
 			a.slots <- struct{}{}
 		}
-		defer func() { a.slotTimer = time.AfterFunc(slotIdleTimeout, func() { <-a.slots }) }()
+		defer func() {
+			if !a.isAbandoned {
+				a.slotTimer = time.AfterFunc(slotIdleTimeout, func() { <-a.slots })
+			}
+		}()
 		return body(snapshot, at)
 	})
 	call.FailsIfBlocked = true
@@ -122,12 +175,12 @@ func findFailure(err error) *function.Error {
 func (a *attempt) commitJob(ctx context.Context) (jobChange, error) {
 	for timeout := storageTimeout; ; {
 		lifetime, cancel := context.WithTimeout(ctx, timeout)
-		compute := &computation{Runner: a.Runner, ctx: lifetime}
+		compute := &computation{Runner: a.Runner, ctx: lifetime, abandon: a.abandon}
 		change, err := a.transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) (jobChange, []kv.Pair, error) {
 			return a.runFunction(compute, snapshot, at)
 		})
 		cancel()
-		if err == nil || findFailure(err) != nil || compute.busyTime < timeout/2 || ctx.Err() != nil {
+		if err == nil || a.isAbandoned || findFailure(err) != nil || compute.busyTime < timeout/2 || ctx.Err() != nil {
 			return change, err
 		}
 		timeout = storageTimeout + 2*compute.busyTime
@@ -143,7 +196,7 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 		return errJobGone
 	}
 	a.job = job
-	if getTimeUntilDue(a.key, at) > 0 {
+	if a.guard.lease == nil && getTimeUntilDue(a.key, at) > 0 {
 		return errClockAhead
 	}
 	if a.clock, err = a.measureClock(at); err != nil {
@@ -182,6 +235,11 @@ func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, 
 	if callee.Kind().Has(function.Effects) {
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
+	if _, isNative := callee.(function.Native); isNative && a.guard.lease == nil {
+		if change, writes, err := a.listGuardWrites(snapshot); writes != nil || err != nil {
+			return change, writes, err
+		}
+	}
 	call.Origin = function.Origin{Logger: a.Logger, Function: a.job.Function, RequestID: a.job.ID}
 	result, err := compute.runFunction(a.job.Function, callee, &call)
 	if err != nil {
@@ -213,9 +271,10 @@ func (a *attempt) listDequeueWrites() []kv.Pair {
 	return jobstore.ListWrites(a.job, &next)
 }
 
-// getTime is never before the due time, even if the clock is set back, so a job never returns to its key.
+// getTime is never before the due time, even if the clock is set back, so a job never returns to its key. The
+// due time of a job that the attempt has leased is the end of that lease, and does not count.
 func (a *attempt) getTime() time.Time {
-	if now := a.clock.getTime(); now.After(a.job.DueTime) {
+	if now := a.clock.getTime(); now.After(a.job.DueTime) || a.guard.lease != nil {
 		return now
 	}
 	return a.job.DueTime

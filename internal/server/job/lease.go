@@ -32,8 +32,8 @@ const (
 )
 
 // errLeasesExpired is the stored failure of a job whose leases keep expiring.
-var errLeasesExpired = function.NewError(errorcode.OutcomeUnknown, "the lease of the action has expired repeatedly, because its server "+
-	"ended or lost storage during each attempt; the action may be the cause, as by a panic in another goroutine or by its memory")
+var errLeasesExpired = function.NewError(errorcode.OutcomeUnknown, "the lease of the job has expired repeatedly, because its server "+
+	"ended or lost storage during each attempt; its function may be the cause, as by a stack overflow, a panic in another goroutine or its memory")
 
 // errLeaseLost means that the job was canceled, or that another attempt has taken or finished it.
 var errLeaseLost = errors.New("the job was canceled, or its lease has expired")
@@ -76,11 +76,8 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 		leased.DueTime = a.getTime().Add(runCheckInterval)
 		return jobChange{isDelayed: true}, jobstore.ListWrites(previous, &leased), nil
 	}
-	if leased.LeaseID != ([16]byte{}) {
-		if leased.ExpiredLeaseCount++; leased.ExpiredLeaseCount > 1 {
-			postponed := a.postponeJob(leased)
-			return jobChange{failed: &postponed, failedKind: function.Action}, jobstore.ListWrites(previous, &postponed), nil
-		}
+	if postponed := a.countExpiredLease(&leased); postponed != nil {
+		return jobChange{failed: postponed, failedKind: function.Action}, jobstore.ListWrites(previous, postponed), nil
 	}
 	if a.reservation == nil {
 		a.reservation = a.Actions.ReserveForJob(leased.Function, callee)
@@ -93,13 +90,20 @@ func (a *attempt) listLeaseWrites(callee function.Function, arguments []byte, sn
 	return change, append(writes, jobstore.ListWrites(previous, &leased)...), nil
 }
 
-// postponeJob returns job after its lease has expired again. A random delay separates an action that ends its server from the
-// other actions that the server was running.
-func (a *attempt) postponeJob(job jobstore.Job) jobstore.Job {
+// countExpiredLease counts the lease of job, if it has one. If that is not the first to expire, it returns the job to store instead
+// of a new lease. A random delay separates a job that ends its server from the other jobs that the server was running.
+func (a *attempt) countExpiredLease(job *jobstore.Job) (postponed *jobstore.Job) {
+	if job.LeaseID == ([16]byte{}) {
+		return nil
+	}
+	job.ExpiredLeaseCount++
+	if job.ExpiredLeaseCount == 1 {
+		return nil
+	}
 	delay := rand.N(a.LeaseDuration * time.Duration(job.ExpiredLeaseCount))
-	next := recordFailure(job, errLeasesExpired, job.ExpiredLeaseCount < maxExpiredLeaseCount, a.getTime().Add(delay))
+	next := recordFailure(*job, errLeasesExpired, job.ExpiredLeaseCount < maxExpiredLeaseCount, a.getTime().Add(delay))
 	next.FailureCount, next.ExpiredLeaseCount = job.FailureCount, job.ExpiredLeaseCount
-	return next
+	return &next
 }
 
 // run runs the action and stores its outcome. The end of ctx only limits the retries of that transaction.

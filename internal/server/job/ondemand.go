@@ -30,15 +30,11 @@ func (r *Runner) RunNextJobs(ctx context.Context, limit time.Time, advanceClock 
 	advanceClock(jobstore.GetDueTime(keys[0]))
 	for _, key := range keys {
 		r.slots <- struct{}{}
-		a := attempt{Runner: r, key: key}
-		result, err := a.run(ctx)
-		if a.stopSlotTimer() {
-			<-r.slots
-		}
+		result, leased, err := r.runAttempt(ctx, key)
 		if err != nil {
 			return true, err
 		} else if result == outcomeLeased {
-			a.lease.run(ctx)
+			leased.run(ctx)
 		}
 	}
 	return true, nil

@@ -16,7 +16,7 @@ import (
 
 // The endpoints behind `readset job`.
 const (
-	// ListPath answers a GET with one Description per line. Its parameters are state and function.
+	// ListPath answers a GET with one Description per line. Its parameters are state, function and salvage=true.
 	ListPath = "/admin/jobs"
 	// RetryPath and CancelPath take a POST of an array of ids. They answer with an object that maps each
 	// id for which they failed to the cause.
@@ -72,7 +72,7 @@ func (r *Runner) serveList(writer http.ResponseWriter, parameters url.Values) er
 	writer.Header().Set(TerminatorHeader, "true")
 	encoder, hasWritten := json.NewEncoder(writer), false
 	var encodeErr error
-	err := r.VisitJobs(Filter{jobstore.State(parameters.Get("state")), parameters.Get("function")}, func(job *jobstore.Job) bool {
+	err := r.VisitJobs(Filter{jobstore.State(parameters.Get("state")), parameters.Get("function"), parameters.Get("salvage") == "true"}, func(job *jobstore.Job) bool {
 		hasWritten, encodeErr = true, encoder.Encode(describeJob(job))
 		return encodeErr == nil
 	})

@@ -104,15 +104,17 @@ type Runner struct {
 	lead atomic.Int64
 	// heartbeats limits the writes of heartbeatKey.
 	heartbeats rate.Sometimes
+	suspicion  atomic.Pointer[suspicion] // nil unless Run is called
 	// See pause.go.
 	mayRunActions atomic.Bool
 	pauseWarnings rate.Sometimes
 
-	mutex        sync.Mutex
-	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
-	deferredJobs []deferredJob
-	flows        map[string]*batch.Flow // by function
-	backlogs     map[string][][]byte    // by function; see addToBacklog
+	mutex           sync.Mutex
+	claims          map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
+	deferredJobs    []deferredJob
+	flows           map[string]*batch.Flow // by function
+	abandonedCounts map[string]int         // by function; see watchNativeRun
+	backlogs        map[string][][]byte    // by function; see addToBacklog
 
 	// The task of Run owns these fields.
 	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
@@ -134,7 +136,7 @@ func NewRunner(config Config) *Runner {
 	}
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, firstLeaseDuration)
 	r := &Runner{
-		Config: config, watcher: newWatcher(config.Store), flows: map[string]*batch.Flow{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
+		Config: config, watcher: newWatcher(config.Store), flows: map[string]*batch.Flow{}, abandonedCounts: map[string]int{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
 		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string][][]byte{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
 	r.pauseWarnings.Interval = pauseWarningInterval
@@ -146,6 +148,7 @@ func NewRunner(config Config) *Runner {
 // Run returns when ctx has ended and the running jobs have finished.
 func (r *Runner) Run(ctx context.Context) {
 	defer r.tasks.Wait()
+	r.suspectOverdueJobs()
 	r.tasks.Go(func() { r.maintainRecurrences(ctx) })
 	r.tasks.Go(func() { r.maintainFailedCount(ctx) })
 	r.tasks.Go(func() { repeatUntilDone(ctx, func() { r.retryDeferredJobs(ctx) }) })
@@ -205,8 +208,10 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	}
 	// A locked key may be about to get a job. Only its own attempt waits for the lock, which may be in doubt.
 	keys := slices.Clone(results[0].LockedKeys)
+	functionNames := map[string]string{} // of the pending jobs, by key
 	for _, pair := range results[0].Pairs {
 		keys = append(keys, bytes.Clone(pair.Key)) // a deferred job must not retain the page
+		functionNames[string(pair.Key)] = jobstore.GetPendingFunction(pair)
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
@@ -222,7 +227,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 			return nil
 		}
 		isStandby = false
-		if r.claimJob(key) && !r.startJob(ctx, key, isLocked) {
+		if r.claimJob(key) && !r.tryJoinBacklog(functionNames[string(key)], key) && !r.startJob(ctx, key, isLocked) {
 			return nil
 		}
 	}
@@ -247,6 +252,7 @@ func (r *Runner) tryTakeOver(key []byte, at kv.Stamp) bool {
 		return false
 	}
 	r.lead.Store(0)
+	r.suspectOverdueJobs()
 	return true
 }
 
@@ -268,18 +274,14 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool 
 		return false
 	}
 	r.tasks.Go(func() {
-		a := attempt{Runner: r, key: key}
-		result, err := a.run(ctx)
-		if a.stopSlotTimer() {
-			<-r.slots
-		}
+		result, leased, err := r.runAttempt(ctx, key)
 		if shortage, lacksCapacity := errors.AsType[noCapacityError](err); lacksCapacity {
 			r.addToBacklog(ctx, shortage, key)
 			return
 		}
 		r.recordOutcome(key, wasLocked, result, err)
 		if result == outcomeLeased {
-			a.lease.run(ctx)
+			leased.run(ctx)
 		}
 	})
 	return true

@@ -110,6 +110,15 @@ func Decode(pair kv.Pair) (*Job, error) {
 	return job, nil
 }
 
+// GetPendingFunction returns the function of the job in a pair of QueueSpan, or "" for a marker or an undecodable job.
+func GetPendingFunction(pair kv.Pair) string {
+	if IsMarker(pair.Key) {
+		return ""
+	}
+	name, _ := value.Row(pair.Value).Get(functionColumn) // Decode reports the error
+	return name.Text
+}
+
 // DescribeUndecodable returns what a list shows for the key at which Decode failed with cause. It must not be stored.
 func DescribeUndecodable(key []byte, cause error) *Job {
 	job := &Job{State: "undecodable", Failure: function.NewError(errorcode.Internal, "%v", cause)}

@@ -28,7 +28,7 @@ type State string
 // The states of a job.
 const (
 	Pending   State = "pending"   // no attempt has failed
-	Running   State = "running"   // a server has the lease of an action, which ends at the due time
+	Running   State = "running"   // a server has the lease of the job, which ends at the due time
 	Retrying  State = "retrying"  // an attempt has failed, and another is due
 	Failed    State = "failed"    // it waits for the admin
 	Recurring State = "recurring" // it is declared in the app's code, and stays after each run
@@ -219,6 +219,12 @@ func ListWrites(old, next *Job) []kv.Pair {
 // ContainsKey reports whether one of writes has key.
 func ContainsKey(writes []kv.Pair, key []byte) bool {
 	return slices.ContainsFunc(writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, key) })
+}
+
+// GetQueueKey returns the key of the job in QueueSpan. The job must not be Failed.
+func (j *Job) GetQueueKey() []byte {
+	keys := j.listKeys()
+	return keys[len(keys)-1]
 }
 
 // listKeys returns the key of the job's content, and then that of its marker.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -59,6 +60,7 @@ func newJobListCommand() *cobra.Command {
 	functionName := command.Flags().String("function", "", "list only the jobs of this function")
 	limit := command.Flags().Uint("limit", 100, "most jobs to list; 0 lists all")
 	isJSON := command.Flags().Bool("json", false, "print a line of JSON for each job, with its whole arguments and error")
+	isSalvage := command.Flags().Bool("salvage", false, "list the jobs whose outcome only an unavailable region knows as in-doubt, instead of failing")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		target, err := flags.resolve()
 		if err != nil {
@@ -66,7 +68,7 @@ func newJobListCommand() *cobra.Command {
 		}
 		encoder, table := json.NewEncoder(command.OutOrStdout()), tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		jobCount, hasMore := uint(0), false
-		err = visitJobs(command.Context(), target, *state, *functionName, func(listed *job.Description) (bool, error) {
+		err = visitJobs(command.Context(), target, job.Filter{State: jobstore.State(*state), Function: *functionName, IsSalvage: *isSalvage}, func(listed *job.Description) (bool, error) {
 			if hasMore = *limit > 0 && jobCount == *limit; hasMore {
 				return false, nil
 			}
@@ -91,8 +93,9 @@ func newJobListCommand() *cobra.Command {
 }
 
 // visitJobs calls visit for each job that the server lists, until it returns false.
-func visitJobs(ctx context.Context, target *serverTarget, state, functionName string, visit func(*job.Description) (bool, error)) error {
-	body, err := target.sendRequest(ctx, http.MethodGet, job.ListPath+"?"+url.Values{"state": {state}, "function": {functionName}}.Encode(), nil)
+func visitJobs(ctx context.Context, target *serverTarget, filter job.Filter, visit func(*job.Description) (bool, error)) error {
+	parameters := url.Values{"state": {string(filter.State)}, "function": {filter.Function}, "salvage": {strconv.FormatBool(filter.IsSalvage)}}
+	body, err := target.sendRequest(ctx, http.MethodGet, job.ListPath+"?"+parameters.Encode(), nil)
 	if err != nil {
 		return describeFailure(err)
 	}
@@ -104,7 +107,7 @@ func visitJobs(ctx context.Context, target *serverTarget, state, functionName st
 			return nil
 		}
 		if err := cmp.Or(err, json.Unmarshal(line, &listed)); err != nil {
-			return fmt.Errorf("the list of jobs is incomplete; the server's log may have the cause: %w", err)
+			return fmt.Errorf("the list of jobs is incomplete; the server's log may have the cause, and beside a lost region --salvage lists the rest: %w", err)
 		}
 		if shouldContinue, err := visit(&listed); !shouldContinue || err != nil {
 			return err
@@ -161,7 +164,7 @@ func newJobChangeCommand(name, summary, path, pastTense string) *cobra.Command {
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		target, err := flags.resolve()
 		if err == nil && len(ids) == 0 {
-			err = visitJobs(command.Context(), target, string(jobstore.Failed), *functionName, func(listed *job.Description) (bool, error) {
+			err = visitJobs(command.Context(), target, job.Filter{State: jobstore.Failed, Function: *functionName}, func(listed *job.Description) (bool, error) {
 				ids = append(ids, listed.ID)
 				return true, nil
 			})

@@ -86,7 +86,7 @@ func TestCutListOfJobsIsAnError(t *testing.T) {
 		writer.Header().Set(job.TerminatorHeader, "true")
 		fmt.Fprintln(writer, `{"id":"a"}`)
 	})
-	err := visitJobs(t.Context(), target, "", "", func(*job.Description) (bool, error) { return true, nil })
+	err := visitJobs(t.Context(), target, job.Filter{}, func(*job.Description) (bool, error) { return true, nil })
 	require.ErrorContains(t, err, "incomplete")
 }
 
