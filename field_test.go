@@ -49,6 +49,8 @@ type liveApp struct {
 	node      *catalogtest.Node
 	scheduler *scheduler.Scheduler
 	registry  *prometheus.Registry
+
+	initialPatchCheckCount uint64
 }
 
 func newLiveApp(t *testing.T) *liveApp {
@@ -72,6 +74,7 @@ func (a *liveApp) start(patchCheckInterval uint64) {
 	pool := batch.NewPool(system, 4, store.Flush)
 	a.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: store, Cache: a.node.Cache, Catalog: a.node.Catalog, Pool: pool, Registerer: a.registry, PatchCheckInterval: patchCheckInterval,
+		InitialPatchCheckCount: a.initialPatchCheckCount,
 	})
 	a.t.Cleanup(pool.Close)
 	a.t.Cleanup(a.scheduler.Close)

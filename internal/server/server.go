@@ -84,8 +84,8 @@ type Config struct {
 	ActionMemoryBytes int // 0 selects action.DefaultMemoryBytes
 	// JobLeaseDuration is job.Config.LeaseDuration.
 	JobLeaseDuration time.Duration
-	// PatchCheckInterval is as in scheduler.Config.
-	PatchCheckInterval uint64
+	// PatchCheckInterval and InitialPatchCheckCount are as in scheduler.Config.
+	PatchCheckInterval, InitialPatchCheckCount uint64
 	// Host, if set, replaces the system's clock. RunsJobsOnDemand leaves jobs to RunNextJobs. Both are for the tests of apps.
 	Host             host.Host
 	RunsJobsOnDemand bool
@@ -177,7 +177,8 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
-		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, Monitor: monitor, SubqueryTableBytes: subqueryTableBytes,
+		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, InitialPatchCheckCount: config.InitialPatchCheckCount,
+		Monitor: monitor, SubqueryTableBytes: subqueryTableBytes,
 	})
 	executor := mutation.NewExecutor(transactor, s.catalog, s.pool)
 	executor.Monitor = monitor

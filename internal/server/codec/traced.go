@@ -11,13 +11,12 @@ import (
 
 // Traced is the memory layout of readset.Field: a scalar that remembers the row and column that it was read from.
 type Traced[T any] struct {
-	_      [0]func() // a comparison would look at the value without a mark
-	origin patch.Origin
+	origin patch.Origin // is not comparable; a comparison would look at the value without a mark
 	value  T
 }
 
 // NewTraced returns a value without an origin.
-func NewTraced[T any](scalar T) Traced[T] { return Traced[T]{value: scalar} }
+func NewTraced[T any](scalar T) Traced[T] { return Traced[T]{patch.Untraced, scalar} }
 
 // Get returns the value, and records that the function has looked at it.
 func (t Traced[T]) Get() T {
@@ -38,10 +37,10 @@ func findTracedType(goType reflect.Type) reflect.Type {
 		return nil
 	}
 	inner := goType.Field(0).Type
-	if inner.Kind() != reflect.Struct || inner.NumField() != 3 || inner.Field(1).Type != reflect.TypeFor[patch.Origin]() {
+	if inner.Kind() != reflect.Struct || inner.NumField() != 2 || inner.Field(0).Type != reflect.TypeFor[patch.Origin]() {
 		return nil
 	}
-	return inner.Field(2).Type
+	return inner.Field(1).Type
 }
 
 // appendTraced makes the value a hole. A query uses appendJSON only for its result; every other encoder calls Traced.Get.

@@ -17,6 +17,9 @@ import (
 // DefaultPatchCheckInterval is the Config.PatchCheckInterval of a production server. Its checks cost under 1 µs for each patch.
 const DefaultPatchCheckInterval = 256
 
+// DefaultInitialPatchCheckCount is the Config.InitialPatchCheckCount of a production server.
+const DefaultInitialPatchCheckCount = 256
+
 // After maxObstacleStreak patches of a function in a row have met an obstacle, only one in obstacleProbeInterval is tried,
 // except in a herd. A failed patch costs a tenth of a run in Go.
 const (
@@ -174,10 +177,14 @@ func (p *profile) recordObstacle(obstacle patch.Obstacle) {
 	}
 }
 
-// countPatch reports whether a run has to check the patch. The first patch of a function is checked.
+// countPatch reports whether a run has to check the patch. The first patches of a function are checked, and then one in each
+// interval. Its position varies, or data that changes periodically could be right at every check and wrong in between.
 func (s *Scheduler) countPatch(q *query) (needsCheck bool) {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
 	s.metrics.patches.Inc()
-	return (q.profile.patchCount.Add(1)-1)%s.patchCheckInterval == 0
+	patchIndex := q.profile.patchCount.Add(1) - 1
+	checkedOffset := (patchIndex / s.patchCheckInterval * fibonacciMultiplier) >> 32
+	return patchIndex < s.initialPatchCheckCount || patchIndex%s.patchCheckInterval == checkedOffset%s.patchCheckInterval
 }
 
 // checkPatch reports whether the run in w.snapshot agrees with the patched result. Otherwise it turns patching off for the
@@ -191,7 +198,7 @@ func (s *Scheduler) checkPatch(r *refresh, w *worker, patched *patchedRun, outco
 	s.metrics.patchMismatches.Inc()
 	previous := mismatched.mismatchedVersion.Swap(new(r.functionVersion))
 	if previous == nil || *previous != r.functionVersion {
-		s.logger.Error("a patched result differs from the result of a run: the function is not deterministic, or patching has a bug. "+
+		s.logger.Error("a patched result differs from the result of a run: the function is not deterministic, reads a Field by reflection, or patching has a bug. "+
 			"The function is no longer patched, and its queries run again", "function", mismatched.name, "timestamp", r.stamp.Timestamp)
 		s.host.Go(func() { s.rerunQueries(mismatched) })
 	}

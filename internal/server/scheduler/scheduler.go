@@ -45,6 +45,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// PatchCheckInterval is the number of patches of a function for each patch that a run checks. 0 checks every patch.
 	PatchCheckInterval uint64
+	// InitialPatchCheckCount is the number of first patches of a function that are all checked. The first always is.
+	InitialPatchCheckCount uint64
 	// SubqueryTableBytes bounds the outcomes of subqueries that are kept for other parents. 0 selects MaxSubqueryTableBytes.
 	SubqueryTableBytes int
 	Monitor            *runlog.Monitor // may be nil
@@ -59,10 +61,11 @@ type Scheduler struct {
 	catalog function.Catalog
 	logger  *slog.Logger
 
-	startTime          time.Duration
-	patchCheckInterval uint64
-	runMonitor         *runlog.Monitor
-	thrownLog          function.ThrownLog
+	startTime              time.Duration
+	patchCheckInterval     uint64
+	initialPatchCheckCount uint64
+	runMonitor             *runlog.Monitor
+	thrownLog              function.ThrownLog
 
 	metrics metrics
 	pool    *batch.Pool
@@ -129,7 +132,7 @@ func New(config Config) *Scheduler {
 		queriesByKey: map[string]*query{},
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
 	}
-	s.patchCheckInterval = max(config.PatchCheckInterval, 1)
+	s.patchCheckInterval, s.initialPatchCheckCount = max(config.PatchCheckInterval, 1), config.InitialPatchCheckCount
 	s.subqueries.limitBytes = int64(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
 	s.closed = batch.NewMailbox(s.pool, s.removeClosed)
 	s.closed.Route = batch.Route{Class: batch.Continuation}

@@ -44,6 +44,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", protocol.GetHeartbeatInterval(protocol.DefaultMaxStaleness),
 		"longest silence toward a client that sends no maxStalenessMs, such as a plain event stream")
+	config.InitialPatchCheckCount = scheduler.DefaultInitialPatchCheckCount
 	flags.Uint64Var(&config.PatchCheckInterval, "patch-check-interval", scheduler.DefaultPatchCheckInterval,
 		"compare one in this many patched results of each function with a full run; 1 compares all")
 	flags.DurationVar(&config.SlowRunThreshold, "slow-run-threshold", runlog.DefaultSlowThreshold, "log each run of a query or mutation that takes this long, and of an action that takes ten times as long")
