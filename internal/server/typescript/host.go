@@ -74,6 +74,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("log", 2, i.writeLog)
 	add("refuse", 1, i.refuseWithMessage)
 	add("checkFieldPath", 2, i.checkFieldPath)
+	add("hasFieldPath", 2, i.hasFieldPath)
 	add("importWebModule", 1, i.importWebModule)
 	add("parseUrl", 2, i.parseURL)
 	add("setUrlComponent", 3, i.setURLComponent)

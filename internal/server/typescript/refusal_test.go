@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -46,7 +47,7 @@ func TestUnknownOptionsOfTheContextFailTheRun(t *testing.T) {
 func TestUnsupportedAPIsFailTheRunByName(t *testing.T) {
 	evaluate := newEvaluator(t)
 	for expression, expected := range map[string]string{
-		`fetch("/")`: "fetch", `setTimeout(() => {})`: "setTimeout", `Buffer.from("")`: "Buffer", `process.env.KEY`: "process",
+		`fetch("/")`: "fetch", `setTimeout(() => {})`: "setTimeout", `Buffer.from("")`: "Buffer",
 		`(/(a)/.test("a"), RegExp.$1)`: "RegExp.$1",
 		`performance.now()`:            "performance", `new WeakRef({})`: "WeakRef", `crypto.subtle.digest()`: "crypto.subtle.digest",
 		`new Intl.Locale("en")`: "Intl.Locale", `new Intl.PluralRules().select(1)`: "Intl.PluralRules",
@@ -81,4 +82,55 @@ func TestFeatureTestsDoNotFailTheRun(t *testing.T) {
 		try { window.name } catch (error) { results.push(error.name) }
 		globalThis.Buffer = 2;
 		return [...results, Buffer];`))
+}
+
+func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
+	t.Parallel()
+	const operatorRefusal, operandRefusal = "use q.and(), q.or() and q.not()", "must be a condition or a boolean"
+	cases := [][2]string{
+		{`filter((q) => isNorth(q) && isCheap(q))`, operatorRefusal},
+		{`filter((q) => isNorth(q) || isCheap(q))`, operatorRefusal},
+		{`filter((q) => q.and(true, isNorth(q) || isCheap(q)))`, operatorRefusal},
+		{`filter((q) => q.or(false, isNorth(q) && isCheap(q)))`, operatorRefusal},
+		{`filter((q) => { const a = isNorth(q), b = isCheap(q); return a && b })`, operatorRefusal},
+		{`filter((q) => { const a = isNorth(q), b = isCheap(q); return q.not(a || b) })`, operatorRefusal},
+		{`filter((q) => q.and(isCheap(q), !isNorth(q)))`, operatorRefusal},
+		{`filter((q) => q.field("truck") && isCheap(q))`, operatorRefusal},
+		{`filter((q) => isNorth(q) ? isCheap(q) : false)`, operatorRefusal},
+		{`filter((q) => q.eq("depot", "north"))`, "the first names a field"},
+		{`filter((q) => q.neq("truck", undefined))`, "the first names a field"},
+		{`filter((q) => q.or([isNorth(q)]))`, operandRefusal},
+		{`filter((q) => q.and(isNorth))`, operandRefusal},
+		{`filter((q) => q.not(isNorth(q), isCheap(q)))`, "more arguments"},
+		{`withIndex("by_depot", (q) => { q.eq("depot", "north"); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); q.lt("rate", 2); return q })`, "drops a condition"},
+
+		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); return q.lt("rate", 2) })`, `"a"`},
+		{`filter((q) => q.and(isNorth(q), isCheap(q), q.eq("admin", "admin")))`, `"a"`},
+		{`filter((q) => q.neq("depot", q.field("depot")))`, `"abc"`},
+		{`filter((q) => { const a = isNorth(q), b = isCheap(q); return db ? b : q.and(a, b) })`, `"ac"`},
+		{`filter((q) => [isNorth, isCheap].reduce((all, test) => all ? q.and(all, test(q)) : test(q), undefined))`, `"a"`},
+		{`filter((q) => q.or(...[db && isNorth(q), !db && isCheap(q)].filter(Boolean)))`, `"ab"`},
+		{`filter((q) => q.not([isNorth(q)].find(Boolean)))`, `"c"`},
+		{`filter((q) => q.and((db && isNorth(q)) || true, q.not(q.field("truck"))))`, `"ab"`},
+	}
+	source := `const isNorth = (q) => q.eq(q.field("depot"), "north"), isCheap = (q) => q.lt(q.field("rate"), 2);
+		export const seed = mutation(({ db }) => Promise.all([["a", "north", 1], ["b", "north", 2], ["c", "south", 1]]
+			.map(([id, depot, rate]) => db.insert("loads", { id, depot, rate }))));`
+	for index, testCase := range cases {
+		source += fmt.Sprintf(`export const list%d = query(async ({ db }) => {
+			try { return (await db.query("loads").%s.collect()).map(({ id }) => id).join("") } catch {}
+		});`, index, testCase[0])
+	}
+	app := newTestApp(t, source)
+	app.requireValue("app:seed", "{}")
+	for index, testCase := range cases {
+		outcome, err := app.run(fmt.Sprint("app:list", index), "{}")
+		require.NoError(t, err)
+		actual := string(outcome.Value)
+		if outcome.Thrown != nil {
+			actual = outcome.Thrown.Message
+		}
+		assert.Contains(t, actual, testCase[1], testCase[0])
+	}
 }

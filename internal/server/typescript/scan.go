@@ -136,7 +136,7 @@ func (i *instance) checkFieldPath(arguments []quickjs.Value) (quickjs.Value, err
 	}
 	path, _ := i.vm.GetString(arguments[1])
 	names := strings.Split(path, ".")
-	if column := source.FindColumn(names[0]); column != nil && canHavePath(column.Validator, names[1:]) {
+	if hasPath(source, names) {
 		return quickjs.Undefined, nil
 	}
 	for index, name := range names {
@@ -144,6 +144,18 @@ func (i *instance) checkFieldPath(arguments []quickjs.Value) (quickjs.Value, err
 	}
 	return quickjs.Undefined, i.refuse(function.NewUsageError("filter: table %q has no field %.200q; a path leads through objects, "+
 		"so use filter((row) => ...) for the elements of an array", source.Name, strings.Join(names, ".")))
+}
+
+// hasFieldPath takes the arguments of checkFieldPath, and returns whether that accepts them.
+func (i *instance) hasFieldPath(arguments []quickjs.Value) (quickjs.Value, error) {
+	source, err := i.findTable(arguments[0])
+	path, _ := i.vm.GetString(arguments[1])
+	return quickjs.NewBoolean(err == nil && hasPath(source, strings.Split(path, "."))), err
+}
+
+func hasPath(source *schema.Table, names []string) bool {
+	column := source.FindColumn(names[0])
+	return column != nil && canHavePath(column.Validator, names[1:])
 }
 
 // canHavePath reports whether some value of validator is a nest of objects with these names.

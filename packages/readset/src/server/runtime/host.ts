@@ -22,6 +22,8 @@ export type Selection = [
 export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost {
   /** Fails the run unless a row of `table` can have a value at `path`, whose names are separated by dots. */
   checkFieldPath(table: string, path: string): void;
+  /** Reports whether `checkFieldPath` accepts `path`. */
+  hasFieldPath(table: string, path: string): boolean;
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;

@@ -1,11 +1,14 @@
 import type { Query, Range, TableQuery } from "../database.js";
 import type { AggregateQuery, GeoPoint, GeoRectangle } from "../indexes.js";
-import { refuseExtraArguments, refuseOptions } from "../options.js";
+import { refuse, refuseExtraArguments, refuseOptions } from "../options.js";
 import type { PaginationOptions } from "../pagination.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
 
 const CLOSED_CURSOR = -1;
+
+/** Counts the RangeConditions that a range function makes, all of which must be in its result. */
+let rangeCount = 0;
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
@@ -13,6 +16,7 @@ class RangeConditions implements Range {
 
   constructor(conditions: Conditions) {
     this.conditions = conditions;
+    rangeCount++;
   }
 
   eq(field: string, value: unknown, extra?: unknown) {
@@ -74,8 +78,16 @@ function selectIndex(
 ): Selection {
   if (extra !== undefined) refuseExtraArguments(caller, [extra]);
   if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError(`${caller}() can be called only once per query`);
+  const earlierCount = rangeCount;
   const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
   if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
+  let rest: any = conditions;
+  for (; rangeCount > earlierCount; rangeCount--) {
+    rest = rest[0];
+    if (rest === undefined) {
+      refuse(`the range function of ${caller}() drops a condition; each returns a new range, so write q = q.eq(...)`);
+    }
+  }
   return [selection[0], index, conditions as Conditions, selection[3], selection[4]];
 }
 
@@ -160,7 +172,10 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
     filter(predicate: (subject: any) => unknown, extra?: unknown) {
       if (extra !== undefined) refuseExtraArguments("filter", [extra]);
       const [table, index, conditions, isDescending, previous] = this.selection;
-      const next = compileFilter(predicate, (path) => host.checkFieldPath(table, path));
+      const next = compileFilter(predicate, {
+        checkPath: (path) => host.checkFieldPath(table, path),
+        hasPath: (path) => host.hasFieldPath(table, path),
+      });
       return new QueryBuilder([
         table,
         index,
