@@ -136,5 +136,5 @@ func TestDeclarationsOfActions(t *testing.T) {
 		require.ErrorContains(t, f.deployModule(test[0], test[1]), test[2])
 	}
 	require.NoError(t, f.deployModule("app", `const headers = new Headers({ mode: process.env.NODE_ENV }); export const a = action(() => [...headers, typeof process])`))
-	f.requireAction(f.admin, "app:a", nil, `[["mode", "production"], "undefined"]`)
+	f.requireAction(f.admin, "app:a", nil, `[["mode", "production"], "object"]`)
 }

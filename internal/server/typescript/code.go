@@ -30,6 +30,8 @@ type Code struct {
 	definition  schema.Definition
 	modules     []*module // those that export functions
 	recurrences recurrence.Set
+	// declarations has an element for each module that loaded.
+	declarations []moduleDeclarations
 	// contextVersion is the highest of the contextMethodVersions that a module names.
 	contextVersion clusterversion.Version
 	// moduleFailures holds the error of each module that did not load, by name.
@@ -106,7 +108,7 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 		recurrences, firstFailure = append(recurrences, declarations...), cmp.Or(firstFailure, err)
 	}
 	code.recurrences, err = recurrence.NewSet(recurrences, code.findMutationValidator)
-	return code, cmp.Or(firstFailure, err, code.verifyRequestHomes())
+	return code, cmp.Or(firstFailure, err, code.verifyRequestHomes(), code.verifyDeclarations())
 }
 
 func (c *Code) verifyRequestHomes() error {
@@ -121,7 +123,7 @@ func (c *Code) verifyRequestHomes() error {
 }
 
 // moduleDescription is what a module exports, as JSON.
-type moduleDescription struct{ functions, routes, jobs, schema []byte }
+type moduleDescription struct{ functions, routes, jobs, declarations, schema []byte }
 
 func (c *Code) describeModule(loaded *module, source string, isForActions bool) (described moduleDescription, _ error) {
 	sandbox, err := newInstance(c, loaded, isForActions, func(i *instance) error {
@@ -138,6 +140,9 @@ func (c *Code) describeModule(loaded *module, source string, isForActions bool) 
 		}
 		if err == nil {
 			described.jobs, err = i.describe("describeRecurringJobs", exports)
+		}
+		if err == nil {
+			described.declarations, err = i.describe("describeDeclarations", exports)
 		}
 		if err == nil && loaded.name == schemaModule {
 			described.schema, err = i.describe("describeSchema", exports)
@@ -168,7 +173,7 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 		}
 	}
 	if err == nil {
-		err = loaded.addRoutes(described.routes)
+		err = cmp.Or(loaded.addRoutes(described.routes), c.addDeclarations(source.Name, described.declarations))
 	}
 	if err != nil {
 		return nil, err

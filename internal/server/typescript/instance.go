@@ -130,6 +130,9 @@ func (i *instance) prepareModule() error {
 	if err != nil {
 		return err
 	}
+	if _, err := i.callRuntime("installProcess"); err != nil {
+		return err
+	}
 	routeList, err := i.callRuntime("listRoutes", exports)
 	if err != nil {
 		return err

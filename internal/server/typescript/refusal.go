@@ -56,7 +56,7 @@ func (i *instance) checkUndefinedVariable(name string) error {
 	}
 	switch {
 	case name == "process":
-		return i.refuse(function.NewUsageError("process is not supported, except in the form process.env"))
+		return i.refuse(function.NewUsageError("process is not supported in top-level code; read process.env inside the handler"))
 	case i.actionRuntime != quickjs.Value{}:
 		return i.refuse(function.NewUsageError("%s is not supported in functions and their modules", name))
 	}

@@ -1,5 +1,5 @@
 import type { ScheduledFunction } from "./context.js";
-import { refuseExtraArguments, refuseOptions } from "./options.js";
+import { recordDeclarations, refuseExtraArguments, refuseOptions } from "./options.js";
 
 /** A duration, as the sum of its parts. */
 export interface Interval {
@@ -55,6 +55,7 @@ function sumMilliseconds(name: string, interval: Interval): number {
 export function cronJobs(...extra: []): Crons {
   refuseExtraArguments("cronJobs", extra);
   const jobs: RecurringJob[] = [];
+  recordDeclarations(jobs);
   function describeCall(name: string, mutation: ScheduledFunction<any>, args: object = {}) {
     const functionName = typeof mutation === "string" ? mutation : mutation?.functionName;
     if (typeof name === "string" && typeof functionName === "string") return { name, functionName, args };

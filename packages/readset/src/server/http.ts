@@ -1,6 +1,6 @@
 import type { ActionCtx } from "./context.js";
 import type { FunctionDefinition } from "./functions.js";
-import { refuseExtraArguments, refuseOptions } from "./options.js";
+import { recordDeclarations, refuseExtraArguments, refuseOptions } from "./options.js";
 
 /** What `httpAction` returns. */
 export interface HttpAction {
@@ -47,6 +47,7 @@ export function httpAction(handler: HttpAction["handler"], ...extra: []): HttpAc
 export function httpRouter(...extra: []): HttpRouter {
   refuseExtraArguments("httpRouter", extra);
   const routes: RouteDefinition[] = [];
+  recordDeclarations(routes);
   const router: RouterDefinition = {
     readsetRoutes: routes,
     route(route, ...extra: []) {

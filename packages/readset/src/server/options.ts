@@ -1,6 +1,14 @@
 /** The runtime stores `Host.refuse` under this key of the global object. */
 export const REFUSE_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.refuse");
 
+/** The runtime stores an array under this key of the global object. */
+export const DECLARATIONS_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.declarations");
+
+/** Lets a deploy fail unless it serves every element that is added to `list`, a list of routes or of recurring jobs. */
+export function recordDeclarations(list: readonly object[]): void {
+  (globalThis as { [DECLARATIONS_KEY]?: unknown[] })[DECLARATIONS_KEY]?.push(list);
+}
+
 /** Fails the run or the deploy, in a way that no `catch` can hide. Outside a server, it throws. */
 export function refuse(message: string): never {
   (globalThis as { [REFUSE_KEY]?: (message: string) => never })[REFUSE_KEY]?.(message);

@@ -1,26 +1,30 @@
 // The server evaluates this module in every VM, before the app's own code, and calls its exports.
 
 import type { MutationCtx, QueryCtx } from "../context.js";
-import type { CronsDefinition } from "../crons.js";
+import type { CronsDefinition, RecurringJob } from "../crons.js";
 import { APPLICATION_ERROR_MARKER, ApplicationError } from "../errors.js";
 import type { FunctionDefinition } from "../functions.js";
-import type { RouterDefinition } from "../http.js";
-import { refuseExtraArguments } from "../options.js";
+import type { RouteDefinition, RouterDefinition } from "../http.js";
+import { DECLARATIONS_KEY, refuseExtraArguments } from "../options.js";
 import type { Schema } from "../schema.js";
 import { installGlobals } from "./globals.js";
 import type { Host } from "./host.js";
 import { createAuth } from "./identity.js";
-import { formatValue } from "./platform.js";
+import { defineBuiltIn, formatValue } from "./platform.js";
 import { createQueryFactory } from "./query.js";
 import { createScheduler, getFunctionName } from "./scheduler.js";
 
 export { refuseBigInts } from "./globals.js";
+export { installProcess } from "./platform.js";
 export { copyFields, copyKey, stringify } from "./values.js";
 export { refuseExtraArguments };
+
+const declarationLists: (RouteDefinition | RecurringJob)[][] = [];
 
 /** Returns the contexts that handlers receive. */
 export function install(host: Host): [QueryCtx, MutationCtx] {
   installGlobals(host);
+  defineBuiltIn(globalThis, DECLARATIONS_KEY, declarationLists);
   const auth = createAuth(host);
   const query = createQueryFactory(host);
   const { get, insert, patch, replace } = host;
@@ -65,6 +69,18 @@ export function listRoutes(module: { default?: RouterDefinition }) {
 export function describeRecurringJobs(module: Record<string, CronsDefinition | undefined>) {
   const lists = [...new Set(Object.values(module))].map((crons) => crons?.readsetRecurringJobs);
   return lists.filter(Array.isArray).flat(); // the result of createApi has every property
+}
+
+/** Names the routes and recurring jobs that a module and its imports have declared, and those that it exports. */
+export function describeDeclarations(module: any) {
+  const describe = (declaration: RouteDefinition | RecurringJob) =>
+    "name" in declaration
+      ? `the recurring job "${declaration.name}"`
+      : `the route ${declaration.method} ${declaration.path}${declaration.isPrefix ? "*" : ""}`;
+  return {
+    declared: declarationLists.flat().map(describe),
+    exported: [...listRoutes(module), ...describeRecurringJobs(module)].map(describe),
+  };
 }
 
 /** Returns the schema in the server's format. */

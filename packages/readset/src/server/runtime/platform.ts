@@ -31,6 +31,15 @@ export function installPlatform(host: Host): void {
   });
 }
 
+/**
+ * Follows the top-level code, for which `process` stays undefined: libraries test for it there, and could not read a variable.
+ * Code that tests for Node.js reads `versions` without a further test.
+ */
+export function installProcess(): void {
+  if ("process" in globalThis) return;
+  defineLazyGlobals(["process"], () => ({ process: { env: (globalThis as any).readsetVariables, versions: {} } }));
+}
+
 /** Defines globals whose first use calls `create`. Returns a function that gives the result of that one call. */
 export function defineLazyGlobals<Created extends object>(names: string[], create: () => Created): () => Created {
   let created: Created | undefined;

@@ -1,8 +1,9 @@
 import type { WebHost } from "./host.js";
 
-/** The bundler replaces `process.env` with the global of this module. `process` stays undefined, as libraries test for it. */
+/** The bundler replaces `process.env` with the global of this module. */
 export function createGlobals(host: WebHost): Record<string, unknown> {
-  const getVariable = (name: string | symbol) => (typeof name === "string" ? host.getVariable(name) : undefined);
+  const getVariable = (name: string | symbol) =>
+    name === "NODE_ENV" ? "production" : typeof name === "string" ? host.getVariable(name) : undefined;
   const refuseChange = () => host.refuse("process.env cannot be changed; use `readset env set`");
   const variables = new Proxy<Record<string | symbol, unknown>>(
     {},
