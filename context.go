@@ -115,13 +115,14 @@ func (c *QueryContext) TruncatedNow(granularity time.Duration) time.Time {
 	return time.UnixMicro(int64(rounded)).UTC()
 }
 
-// getRun panics if the run is void. The function has then ignored the error that said so, and
-// unwinding it is the only way to end a loop that ignores errors.
+// getRun panics on the handler's goroutine if the run is void. The function has then ignored the error that said so, and
+// unwinding it is the only way to end a loop that ignores errors. On another goroutine, nothing would recover the panic, so
+// the session returns the error again.
 func (c *QueryContext) getRun() *run {
 	if c.run == nil {
 		panic("readset: the context is used after its function returned")
 	}
-	if err := c.run.session.Err(); err != nil {
+	if err := c.run.session.Err(); err != nil && isOnHandlerGoroutine() {
 		panic(err)
 	}
 	if _, err := c.run.snapshot.checkTimeLimit(); err != nil {

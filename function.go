@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/readset/readset/internal/protocol"
@@ -194,6 +196,22 @@ func (r *run) invokeAndRecover() {
 	}()
 	r.result, r.thrown = r.callee.invokeAndEncode(r, r.call.Arguments)
 	hasReturned = true
+}
+
+// isOnHandlerGoroutine reports whether invokeAndRecover is among its callers. It takes microseconds.
+func isOnHandlerGoroutine() bool {
+	expectedName := runtime.FuncForPC(reflect.ValueOf((*run).invokeAndRecover).Pointer()).Name()
+	callers := make([]uintptr, 64)
+	for runtime.Callers(0, callers) == len(callers) {
+		callers = make([]uintptr, 2*len(callers))
+	}
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers)])
+	for {
+		frame, hasMore := frames.Next()
+		if frame.Function == expectedName || !hasMore {
+			return frame.Function == expectedName
+		}
+	}
 }
 
 // describeUnwinding is for a deferred call. It returns nil unless the function has panicked or called runtime.Goexit.
