@@ -17,7 +17,7 @@ lease mutations, and the service needed either public functions or the admin tok
 | Idempotency keys | A key of its own, in the mutation's transaction, under a period of 7 days | A request id derived from the key. Request records expire by the time in the id, and the id of a webhook's event has none |
 | Transport of a client's call | HTTP, with a request record before the start | The WebSocket: a move or a drain would lose the answer of every long action. Plain HTTP: browsers and proxies repeat a POST on a broken connection. The record costs one commit |
 | Routes | Functions named `http:POST /path` | A table in the catalog. As functions they get the deploy's comparison and the check against both languages for nothing |
-| `process.env` | The bundler replaces the expression | A global `process`: libraries test `typeof process`, and would take their path for Node.js. Defining `process.env` also removes the bundler's default of `NODE_ENV`, which had to be restored |
+| `process.env` | The bundler replaces the expression | A global `process`: libraries test `typeof process`, and would take their path for Node.js. Defining `process.env` also removes the bundler's default of `NODE_ENV`, which had to be restored. Handlers [later got a `process`](bugs/guarded-read-missed-variable.md) |
 | Redaction | All values that the process has seen | The values that a run has read: an action passes a secret to a mutation, which logs it |
 | Metadata addresses | Refused in the dialer, after resolution | A check of the URL, which a name or a redirect evades. Refusing all private networks, where the app's own services and every mock are |
 

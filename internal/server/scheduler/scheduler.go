@@ -133,7 +133,7 @@ func New(config Config) *Scheduler {
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
 	}
 	s.patchCheckInterval, s.initialPatchCheckCount = max(config.PatchCheckInterval, 1), config.InitialPatchCheckCount
-	s.subqueries.limitBytes = int64(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
+	s.subqueries.initialize(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
 	s.closed = batch.NewMailbox(s.pool, s.removeClosed)
 	s.closed.Route = batch.Route{Class: batch.Continuation}
 	s.isStalled = s.cache.IsStalled

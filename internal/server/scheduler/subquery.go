@@ -5,29 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/patch"
 )
 
-const (
-	subquerySlotCount = 128
-	// maxSharedSubqueryBytes bounds the memory of an outcome in the table.
-	maxSharedSubqueryBytes = 512 << 10
-	// MaxSubqueryTableBytes is the most that the table can use.
-	MaxSubqueryTableBytes = subquerySlotCount * maxSharedSubqueryBytes
-)
-
-// subqueryTable holds recent outcomes of subqueries. An outcome serves only refreshes at its own stamp, so it needs no
-// invalidation. The queries of a herd share their stamps. A new outcome replaces whatever its slot holds.
-type subqueryTable struct {
-	slots      [subquerySlotCount]atomic.Pointer[subqueryOutcome]
-	limitBytes int64
-	usedBytes  atomic.Int64
-}
+// maxSharedSubqueryBytes bounds the memory of an outcome in the subqueryTable.
+const maxSharedSubqueryBytes = 512 << 10
 
 // subqueryOutcome is immutable, but for lastDifference. The table and the parents that have used it share it.
 type subqueryOutcome struct {
@@ -80,57 +65,11 @@ func (o *subqueryOutcome) appliesTo(key *subqueryKey, identity function.Identity
 	return o != nil && o.key == *key && !slices.ContainsFunc(o.outcome.ClaimsRead, func(name string) bool { return o.identity[name] != identity[name] })
 }
 
-// getSlot returns the slot for the callers who agree with identity on the named claims. It does not depend on the stamp.
-func (t *subqueryTable) getSlot(key *subqueryKey, claimNames []string, identity function.Identity) *atomic.Pointer[subqueryOutcome] {
-	hash := xxh3.HashStringSeed(key.arguments, xxh3.HashStringSeed(key.name, uint64(key.depth)))
-	for _, name := range claimNames {
-		hash = xxh3.HashStringSeed(identity[name], hash)
-	}
-	return &t.slots[hash%subquerySlotCount]
-}
-
-// findOutcome returns the outcome for key and identity, or nil, and the slot for such an outcome.
-func (t *subqueryTable) findOutcome(key *subqueryKey, identity function.Identity) (*subqueryOutcome, *atomic.Pointer[subqueryOutcome]) {
-	slot := t.getSlot(key, nil, nil)
-	shared := slot.Load()
-	if shared != nil && shared.key == *key && !shared.appliesTo(key, identity) {
-		slot = t.getSlot(key, shared.outcome.ClaimsRead, identity)
-		shared = slot.Load()
-	}
-	if !shared.appliesTo(key, identity) {
-		return nil, slot
-	}
-	return shared, slot
-}
-
-// storeOutcome leaves slot empty if the table has no capacity for outcome.
-func (t *subqueryTable) storeOutcome(slot *atomic.Pointer[subqueryOutcome], outcome *subqueryOutcome) {
-	t.removeOutcome(slot, slot.Load())
-	if t.usedBytes.Add(int64(outcome.byteCount)) > t.limitBytes || !slot.CompareAndSwap(nil, outcome) {
-		t.usedBytes.Add(-int64(outcome.byteCount))
-	}
-}
-
-func (t *subqueryTable) removeOutcome(slot *atomic.Pointer[subqueryOutcome], outcome *subqueryOutcome) {
-	if outcome != nil && slot.CompareAndSwap(outcome, nil) {
-		t.usedBytes.Add(-int64(outcome.byteCount))
-	}
-}
-
-// removeOutcomesBelow frees the outcomes of stamps that refreshes no longer choose.
-func (t *subqueryTable) removeOutcomesBelow(timestamp kv.Timestamp) {
-	for index := range t.slots {
-		if outcome := t.slots[index].Load(); outcome != nil && outcome.key.stamp.Timestamp < timestamp {
-			t.removeOutcome(&t.slots[index], outcome)
-		}
-	}
-}
-
 // LoadOrRun implements function.SubqueryCache. Workers that miss at the same time each run the subquery, so none waits for another.
 func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identity, run func(*patch.Recorder) (function.Outcome, error)) (function.Outcome, error) {
 	key := subqueryKey{subquery.Name, string(subquery.Arguments), subquery.Version, subquery.Depth, w.stamp}
 	offset, firstSpanIndex := len(w.snapshot.GetReadSet()), w.snapshot.CountSpans()
-	shared, slot := w.subqueries.findOutcome(&key, identity)
+	shared, hash := w.subqueries.findOutcome(&key, identity)
 	if shared != nil && !shared.isPatched {
 		w.snapshot.GetClock().LimitValidity(shared.validUntil)
 		if err := w.snapshot.AddReadSet(shared.readSet); err != nil {
@@ -143,7 +82,7 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 			return shared.outcome, err
 		}
 		shared.readSet = slices.Clone(shared.readSet)
-		w.subqueries.storeOutcome(slot, shared)
+		w.subqueries.storeOutcome(hash, shared)
 	}
 	if shared.outcome.Thrown == nil {
 		parent := w.getFrame(subquery.Depth - 1)
@@ -171,7 +110,7 @@ func (w *worker) runSubquery(key subqueryKey, identity function.Identity, run fu
 func (s *Scheduler) refreshSubquery(r *refresh, w *worker, previous *subqueryOutcome) *subqueryOutcome {
 	key := previous.key
 	key.stamp = r.stamp
-	shared, slot := s.subqueries.findOutcome(&key, r.identity)
+	shared, hash := s.subqueries.findOutcome(&key, r.identity)
 	if shared != nil {
 		// The members of the query may disagree on any other claim.
 		hasOtherClaim := slices.ContainsFunc(shared.outcome.ClaimsRead, func(name string) bool { return !slices.Contains(r.claimNames, name) })
@@ -199,6 +138,6 @@ func (s *Scheduler) refreshSubquery(r *refresh, w *worker, previous *subqueryOut
 	if !next.measureSize() {
 		return nil
 	}
-	s.subqueries.storeOutcome(slot, next)
+	s.subqueries.storeOutcome(hash, next)
 	return next
 }
