@@ -16,6 +16,9 @@ const (
 	// maxUpdateDelay is the delay of updates above which no mutation starts. A mutation causes many times its own cost in
 	// re-runs and writes, so its turns alone would admit more than the processors can push.
 	maxUpdateDelay = 25 * time.Millisecond
+	// maxHeartbeatDelay is the delay above which heartbeats precede all other work. A client leaves once one is 400 ms late, and
+	// its resumes cost as much as a hundred heartbeats.
+	maxHeartbeatDelay = 100 * time.Millisecond
 )
 
 // expiringJob refers to a job of the class Mutation, which may have started.
@@ -62,6 +65,14 @@ func (p *Pool) chooseJob(now time.Duration) *queue {
 		return nil
 	}
 	p.moveOverdueJobs(now)
+	if p.getClassDelay(Heartbeat, now) > maxHeartbeatDelay {
+		heartbeats := &p.classes[Heartbeat]
+		heartbeats.credit = heartbeats.turnTime // a debt would cost the class its next turns
+		leaf := p.chooseLeaf(heartbeats, now)
+		if leaf != nil {
+			return leaf
+		}
+	}
 	for class := Mutation; class.IsNewWork(); class++ {
 		if q := &p.classes[class]; q.current != nil && q.next == nil && p.isAdmitted(class, now) {
 			q.link(now)

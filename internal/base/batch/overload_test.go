@@ -79,3 +79,19 @@ func TestRefusalsDoNotHideTheDelayOfAdmission(t *testing.T) {
 		require.GreaterOrEqual(t, pool.GetAdmission().Delay, MaxWaitTime/2)
 	})
 }
+
+// Heartbeats need most of the processor, as during a collection on saturated cores, and every other class has a backlog.
+func TestLateHeartbeatsPrecedeAllOtherWork(t *testing.T) {
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		const jobTime = 250 * time.Microsecond
+		for _, class := range []Class{prompt, Input, Opening, Continuation, Update, smallHerd, Resume, Background} {
+			(&workload{pool: pool, route: Route{Class: class}, computeTime: jobTime}).addJobs(4000)
+		}
+		heartbeats := &workload{pool: pool, route: Route{Class: Heartbeat}, computeTime: jobTime}
+		for range 20 {
+			heartbeats.addJobs(300)
+			sleepFor(100 * time.Millisecond)
+		}
+		require.Less(t, heartbeats.getStatistics().maxWaitTime, 2*maxHeartbeatDelay)
+	})
+}
