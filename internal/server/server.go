@@ -344,8 +344,9 @@ func (s *Server) measureDelays() gateway.Delays {
 	if isRemote { // so much of a late frontier is due to this server's link, and would not follow its clients
 		delays.Feed = max(delays.Feed, min(delays.Frontier, linkDelayFactor*store.GetLinkDelay()))
 	}
+	admissionDelay := s.pool.GetAdmission().Delay
 	return gateway.Delays{
-		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, s.pool.GetAdmission().Delay, delays.Resume),
+		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, admissionDelay, delays.Resume), Admission: admissionDelay,
 		IsInMinority: isRemote && store.IsInMinority(),
 	}
 }

@@ -20,8 +20,8 @@ const (
 type Delays struct {
 	// Feed is the age of the change feed, and Pool the wait for a worker that follows it.
 	Feed, Pool time.Duration
-	// Load is membership.Sample.LoadDelay.
-	Load time.Duration
+	// Load and Admission are the LoadDelay and AdmissionDelay of membership.Sample.
+	Load, Admission time.Duration
 	// IsInMinority is membership.Sample.IsInMinority.
 	IsInMinority bool
 }
@@ -32,7 +32,10 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
-		sample := membership.Sample{Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority}
+		sample := membership.Sample{
+			Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, AdmissionDelay: delays.Admission,
+			ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority,
+		}
 		// A shorter delay may be the round trip of phones, which says nothing about spare capacity.
 		if linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers()); linkDelay >= membership.LateDelay {
 			sample.Delay = max(sample.Delay, linkDelay)

@@ -39,7 +39,10 @@ type Sample struct {
 	Delay time.Duration
 	// LoadDelay would follow the clients to another server, as does the delay of a region, of admission or of resumes. It keeps
 	// the clients of other servers away, and moves none.
-	LoadDelay       time.Duration
+	LoadDelay time.Duration
+	// AdmissionDelay is the part of LoadDelay for which new work waits. The clients of an overloaded server hold most of its
+	// backlog, so that delay can be 0 for a moment. After a late one the server has no spare capacity for a leaseDuration.
+	AdmissionDelay  time.Duration
 	ConnectionCount int
 	// IsInMinority means that the server reaches no majority of the oracle's voters.
 	IsInMinority bool
@@ -91,6 +94,7 @@ type Balancer struct {
 	minorityTime  time.Duration // of the first of the current samples in a minority, or 0
 	peakDelay     time.Duration // since timelyTime; see recoveryFactor
 	lateUntil     time.Duration // see Lease.WasLate
+	busyUntil     time.Duration // see Sample.AdmissionDelay
 	impairedUntil time.Duration
 }
 
@@ -113,7 +117,10 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 		b.peakDelay = max(b.peakDelay, delay)
 		b.lateUntil = min(max(b.lateUntil+recoveryFactor*elapsed, now+2*renewalInterval), now+MaxDelay)
 	}
-	if now < b.lateUntil {
+	if sample.AdmissionDelay >= LateDelay {
+		b.busyUntil = now + leaseDuration
+	}
+	if now < max(b.lateUntil, b.busyUntil) {
 		sample.LoadDelay = MaxDelay
 	}
 	targets := view.ListTimely()

@@ -142,6 +142,14 @@ func TestServerHasNoSpareCapacityForLongerTheLongerItWasLate(t *testing.T) {
 	}
 }
 
+func TestOverloadedServerHasNoSpareCapacityWhileItsClientsBackOff(t *testing.T) {
+	var b Balancer
+	b.Plan(time.Second, Sample{LoadDelay: LateDelay, AdmissionDelay: LateDelay}, &View{})
+	require.False(t, b.DescribeServer(time.Second).WasLate)
+	require.Greater(t, b.Plan(time.Second+leaseDuration-1, Sample{}, &View{}).Delay, maxSpareDelay)
+	require.Zero(t, b.Plan(time.Second+leaseDuration, Sample{}, &View{}).Delay)
+}
+
 func TestExcessIsRelativeToTheServersThatCanTakeClients(t *testing.T) {
 	for name, test := range map[string]struct {
 		ownCount          int
