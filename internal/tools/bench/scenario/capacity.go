@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// The search for the capacity multiplies the load by capacityStepFactor after each capacityStepTime.
 	capacityStepFactor = 1.25
 	capacityStepTime   = 3 * time.Second
+	// capacityHoldTime covers a collection of each server, and the pushes that commits can run ahead of for some seconds.
+	capacityHoldTime = 12 * time.Second
 	// maxCapacityStepCount ends a search in which the generator, and not the cluster, is the limit.
 	maxCapacityStepCount = 25
 	// minLowestSecondFraction is the share of the capacity, or of a lower offered load, that each second must commit.
@@ -25,8 +28,8 @@ func (r *run) setCommitRate(ctx context.Context, rate float64) error {
 	return r.pool.SetLoad(ctx, generator.Load{RateFactor: rate / r.getCommitRate(), HasNominalChurn: true})
 }
 
-// measureCapacity raises the load in steps until the mutations of a second are pending. It returns the highest rate of commits
-// over two successive steps, once the backlog has ended at overloadWarmupFactor times that rate.
+// measureCapacity raises the load in steps until the mutations of a second are pending. It then offers the highest rate of two
+// successive steps for capacityHoldTime, and returns the commits per second of that time. It leaves the cluster without a backlog.
 func (r *run) measureCapacity(ctx context.Context) (capacity float64, err error) {
 	r.Logger.Info("find the capacity")
 	_, err = r.measurePeriod(ctx, func(window *checker.Window) error {
@@ -35,13 +38,28 @@ func (r *run) measureCapacity(ctx context.Context) (capacity float64, err error)
 		if err != nil {
 			return err
 		}
-		capacity = findCapacity(samples)
-		if err := r.setCommitRate(ctx, overloadWarmupFactor*capacity); err != nil {
+		peakRate := findPeakRate(samples)
+		if err := errors.Join(r.drainBacklog(ctx, peakRate), r.setCommitRate(ctx, peakRate)); err != nil {
 			return err
 		}
-		return r.waitForBacklog(ctx, overloadWarmupFactor*capacity)
+		held, err := r.measureSteadyPeriod(ctx, capacityHoldTime)
+		if err != nil {
+			return err
+		}
+		capacity = held.getCommitRate()
+		return r.drainBacklog(ctx, capacity)
 	})
 	return capacity, err
+}
+
+// drainBacklog offers overloadWarmupFactor times capacity from now on.
+func (r *run) drainBacklog(ctx context.Context, capacity float64) error {
+	rate := overloadWarmupFactor * capacity
+	return errors.Join(r.setCommitRate(ctx, rate), r.waitForBacklog(ctx, rate))
+}
+
+func (p period) getCommitRate() float64 {
+	return divide(p.end.totals.CommittedMutations-p.start.totals.CommittedMutations, p.getSeconds())
 }
 
 // raiseLoadUntilBacklog returns the totals before the first step and after each.
@@ -65,12 +83,11 @@ func (r *run) raiseLoadUntilBacklog(ctx context.Context) (samples []snapshot, er
 	return nil, fmt.Errorf("the generator cannot overload the cluster in %d steps; give the cluster fewer cores with --server-cpus", maxCapacityStepCount)
 }
 
-func findCapacity(samples []snapshot) (capacity float64) {
+func findPeakRate(samples []snapshot) (rate float64) {
 	for index, end := range samples[2:] {
-		start := samples[index]
-		capacity = max(capacity, divide(end.totals.CommittedMutations-start.totals.CommittedMutations, (end.at-start.at).Seconds()))
+		rate = max(rate, period{start: samples[index], end: end}.getCommitRate())
 	}
-	return capacity
+	return rate
 }
 
 // waitForBacklog returns once no more mutations are pending than rate offers in NormalLatency.
