@@ -66,6 +66,7 @@ func (s *backfillStep) begin(snapshot function.Snapshot, at kv.Stamp) error {
 		return errMustWait
 	case s.progress.DoneTableCount == len(s.tables) && !s.needsQueueCheck(at):
 		return errBackfillEnded
+	case s.progress.DoneTableCount == len(s.tables): // writers wait for the check of the queue, so it does not wait for an owner
 	case s.progress.OwnerID != s.ownerID && s.stall.measure(at, encoded) < takeoverDelay:
 		return errMustWait
 	case s.progress.OwnerID != s.ownerID:

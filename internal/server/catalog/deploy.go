@@ -78,7 +78,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		if c.GoApp == nil {
 			next.Go = component{} // the cluster has moved to servers without Go code
 		}
-		definition, err := adoptSharedTables(code.GetDefinition(), current.Active.Layout.GetDefinition(), next.Go)
+		definition, err := c.adoptSharedTables(code.GetDefinition(), current.Active.Layout.GetDefinition(), next.Go)
 		if err != nil {
 			return release{}, err
 		}

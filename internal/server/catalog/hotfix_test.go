@@ -123,3 +123,17 @@ func TestGoHotfixGoesLiveDuringABackfill(t *testing.T) {
 	require.Equal(t, `"0"`, c.mustDeployApp(bundles["indexed2"], false).MustCall(t, "items:compare", ""))
 	require.Equal(t, 2, c.countKeys(secondIndexSpan.Start...))
 }
+
+func TestBundleMayOmitTheIndexThatAHotfixOfTheGoAppLeft(t *testing.T) {
+	c := newCluster(t)
+	c.mustDeployApp(bundles["plain"], false).MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
+	c.interruptUpgrade(bundles["indexed"], 1)
+	goApp := c.buildApp(bundles["plain2"])
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: goApp, LoadBundle: func([]byte) (catalog.Code, error) {
+		empty, err := loadBundle([]byte("empty"))
+		return schemaCode{empty, goApp.GetDefinition()}, err
+	}})
+	require.NoError(t, node.DeployGoApp(t.Context(), false))
+	c.waitUntil(func() bool { return !catalog.HasUnfinishedDeploy(c.store) })
+	require.NoError(t, c.deploy(node, "shared"))
+}

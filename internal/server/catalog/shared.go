@@ -13,14 +13,16 @@ func isSameDeclaration(first, second schema.TableDefinition) bool {
 
 // adoptSharedTables lets a bundle use a table of the Go app, but not change it. It returns
 // definition with the Go app's declaration of each such table.
-func adoptSharedTables(definition, active schema.Definition, goCode component) (schema.Definition, error) {
+func (c *Catalog) adoptSharedTables(definition, active schema.Definition, goCode component) (schema.Definition, error) {
 	definition.Tables = slices.Clone(definition.Tables)
 	for _, name := range goCode.Tables {
 		shared, owned := definition.FindTable(name), active.FindTable(name)
 		if shared == nil {
 			continue
 		}
-		if !isSameDeclaration(*shared, *owned) {
+		// After a hotfix, the active table has an index that the Go app does not declare.
+		isAsInGoApp := c.goVersion == goCode.Version && isSameDeclaration(*shared, *c.GoApp.GetDefinition().FindTable(name))
+		if !isAsInGoApp && !isSameDeclaration(*shared, *owned) {
 			return definition, newRefusal("table %q belongs to the Go app, which declares it differently", name)
 		}
 		*shared = *owned

@@ -199,3 +199,15 @@ func TestExpiredAnnouncementsAreDeleted(t *testing.T) {
 		require.Equal(c, expectedCount, c.countKeys(kv.CatalogPrefix))
 	})
 }
+
+// An old server ends the enforcement after takeoverDelay, so a new server that waited as long for the previous owner would never finish.
+func TestLastCheckOfAnUpgradeDoesNotWaitForItsPreviousOwner(t *testing.T) {
+	runWithVirtualClock(t, func(c *cluster) {
+		require.NoError(c, putStatus(c.mustDeployApp(newItemApp[typedItem[status]]("1", "id"), false), "open"))
+		next := newItemApp[typedItem[status]]("2", "id")
+		c.interruptUpgrade(next, 2)
+		startTime := time.Now()
+		c.mustDeployApp(next, false)
+		require.Less(c, time.Since(startTime), time.Second)
+	})
+}

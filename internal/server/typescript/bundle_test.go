@@ -120,11 +120,11 @@ func TestBundleStoresALibraryOnce(t *testing.T) {
 func TestMayReadIndexIgnoresDeclarations(t *testing.T) {
 	encodedBundle, err := Build(writeApp(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
-			export default defineSchema({ loads: defineTable({ rate: v.number() }).index("read", ["rate"]).index("unread", ["rate"]).aggregateIndex("total", []) });`,
-		"app.ts": testImports + `import schema from "./schema"; export const get = query((ctx) => schema && ctx.db.query("loads").withIndex('read').first());`,
+			export default defineSchema({ loads: defineTable({ rate: v.number() }).index("read", ["rate"]).index("unread", ["rate"]).aggregateIndex("total", []).index("größe", ["rate"]) });`,
+		"app.ts": testImports + `import schema from "./schema"; export const get = query((ctx) => schema && ctx.db.query("loads").withIndex(Math.PI ? 'read' : "größe").first());`,
 	}))
 	require.NoError(t, err)
-	for name, expected := range map[string]bool{"read": true, "unread": false, "total": false} {
+	for name, expected := range map[string]bool{"read": true, "unread": false, "total": false, "größe": true} {
 		assert.Equal(t, expected, MayReadIndex(encodedBundle, name), name)
 	}
 }
