@@ -13,6 +13,8 @@ type Clock struct {
 	Timestamp kv.Timestamp
 	// ValidUntil is the first timestamp at which the outcome may differ, or 0 if there is none.
 	ValidUntil kv.Timestamp
+	// AwaitsInstant means that the run has asked about an instant that is yet to come. Otherwise only expiries limit ValidUntil.
+	AwaitsInstant bool
 }
 
 // maxTimestamp is above every timestamp that the oracle issues.
@@ -28,11 +30,18 @@ func (c *Clock) LimitValidity(validUntil kv.Timestamp) {
 	c.ValidUntil = min(cmp.Or(c.ValidUntil, validUntil), cmp.Or(validUntil, c.ValidUntil))
 }
 
+// AddDependencies makes the run depend on the time in every way that the run with the clock other does.
+func (c *Clock) AddDependencies(other Clock) {
+	c.LimitValidity(other.ValidUntil)
+	c.AwaitsInstant = c.AwaitsInstant || other.AwaitsInstant
+}
+
 // IsPast reports whether the clock has reached instant.
 func (c *Clock) IsPast(instant kv.Timestamp) bool {
 	isPast := instant <= c.Timestamp
 	if !isPast {
 		c.LimitValidity(instant)
+		c.AwaitsInstant = true
 	}
 	return isPast
 }
@@ -41,14 +50,18 @@ func (c *Clock) IsPast(instant kv.Timestamp) bool {
 func (c *Clock) RoundDown(granularity kv.Timestamp) kv.Timestamp {
 	rounded := c.Timestamp - c.Timestamp%granularity
 	c.LimitValidity(rounded + granularity)
+	c.AwaitsInstant = true
 	return rounded
 }
 
 // ReadValue returns the content of the stored value of key, or nil if it has expired.
 func (c *Clock) ReadValue(key, stored []byte) []byte {
 	content, expiry := kv.SplitExpiry(key, stored)
-	if expiry != 0 && c.IsPast(expiry) {
+	if expiry != 0 && expiry <= c.Timestamp {
 		return nil
+	}
+	if expiry != 0 {
+		c.LimitValidity(expiry)
 	}
 	return content
 }

@@ -35,7 +35,7 @@ type SpanReader interface {
 }
 
 // Request asks for the result of a query at To, given its Result and Trace at From. To must be below the
-// function.Clock.ValidUntil of that result.
+// function.Clock.ValidUntil of that result, unless only expiries limit that and ChangedKeys is AllKeys.
 type Request struct {
 	History  History
 	From, To kv.Timestamp
@@ -59,7 +59,7 @@ type Obstacle struct {
 type Patcher struct {
 	// Trace belongs to the result of the last successful Apply.
 	Trace Trace
-	// ValidUntil is the first expiry among the rows that the last Apply has compared, or 0.
+	// ValidUntil is the first expiry among the rows at Request.To that the last Apply has compared, or 0.
 	ValidUntil kv.Timestamp
 	// Edits, in order, are where that result may differ from Request.Result.
 	Edits []protocol.Edit
@@ -156,9 +156,11 @@ func (p *Patcher) findChanges(request *Request, reads reader) bool {
 func (p *Patcher) compareRead(request *Request, span kv.Span, traced tracedRead) bool {
 	clear(p.pairs)
 	p.pairs = p.pairs[:0]
+	validUntil := p.ValidUntil
 	if !p.appendPairs(request.History, span, traced, request.From) {
 		return false
 	}
+	p.ValidUntil = validUntil // the rows at From are replaced, or are read again
 	count := len(p.pairs)
 	if !p.appendPairs(request.History, span, traced, request.To) || len(p.pairs) != 2*count || traced.rowCount > 0 && traced.rowCount != count {
 		return false

@@ -55,10 +55,11 @@ func (c *queryCell) clearKeys(label kv.Timestamp) {
 
 // tracedRun is what a patch needs to know of the run of a query or a subquery, apart from its result.
 type tracedRun struct {
-	readSet    cache.ReadSet
-	trace      patch.Trace
-	calls      []subqueryCall // empty if trace is
-	validUntil kv.Timestamp
+	readSet       cache.ReadSet
+	trace         patch.Trace
+	calls         []subqueryCall // empty if trace is
+	validUntil    kv.Timestamp
+	awaitsInstant bool // see function.Clock; it includes the subqueries
 }
 
 // patchedRun is a tracedRun and its result.
@@ -111,7 +112,7 @@ func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (
 		return patchedRun{}, false
 	}
 	mismatched := q.profile.mismatchedVersion.Load()
-	if isOutdatedAt(r.validUntil, r.stamp.Timestamp) || mismatched != nil && *mismatched == functionVersion {
+	if mismatched != nil && *mismatched == functionVersion {
 		return patchedRun{}, false
 	}
 	if !r.class.IsHerd() && !q.profile.shouldTryPatch() {
@@ -121,7 +122,7 @@ func (s *Scheduler) patchResult(r *refresh, w *worker, functionVersion uint64) (
 	if q.isRemoved.Load() {
 		return patchedRun{}, false // its cell may have passed to another query
 	}
-	run := patchedRun{r.previous.result.Value, tracedRun{r.readSet, q.trace, q.calls, r.validUntil}}
+	run := patchedRun{r.previous.result.Value, tracedRun{r.readSet, q.trace, q.calls, r.validUntil, q.awaitsInstant}}
 	w.patcher.Obstacle = patch.Obstacle{}
 	if !s.patchRun(r, w, &run) {
 		q.profile.recordObstacle(w.patcher.Obstacle)
@@ -146,6 +147,14 @@ func (p *patchProfile) shouldTryPatch() bool {
 // patchRun advances run from the label of r to r.stamp, or reports false if that needs the function. The new trace shares the
 // memory of w.patcher.
 func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
+	changedKeys := r.changedKeys
+	if isOutdatedAt(run.validUntil, r.stamp.Timestamp) {
+		if run.awaitsInstant {
+			return false
+		}
+		// A write may have moved the expiry. Comparing every read finds the rows that have expired, and the next expiry.
+		changedKeys, run.validUntil = patch.AllKeys, 0
+	}
 	calls, changes := slices.Clone(run.calls), make([]patch.SubqueryChange, len(run.calls))
 	for index, previous := range run.calls {
 		next := s.refreshSubquery(r, w, previous.subqueryOutcome)
@@ -153,11 +162,11 @@ func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
 			return false
 		}
 		calls[index].subqueryOutcome, changes[index] = next, patch.SubqueryChange{Before: previous.result, After: next.result}
-		run.validUntil = chooseEarlier(run.validUntil, next.validUntil)
+		run.validUntil, run.awaitsInstant = chooseEarlier(run.validUntil, next.validUntil), run.awaitsInstant || next.awaitsInstant
 	}
 	w.spans = spanReader{readSet: run.readSet, calls: run.calls}
 	text, isPatched := w.patcher.Apply(&patch.Request{
-		History: s.cache, From: r.previous.label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: r.changedKeys,
+		History: s.cache, From: r.previous.label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: changedKeys,
 		ReadSet: &w.spans, Subqueries: changes, Trace: run.trace, Result: run.text,
 	})
 	w.spans = spanReader{}
@@ -242,7 +251,7 @@ func (s *Scheduler) publishPatch(r *refresh, w *worker, patched *patchedRun) {
 			pending.added = append(pending.added, call.getAddedSpans(q.calls[index].readSet)...)
 		}
 	}
-	q.trace, q.calls = append(q.trace[:0], patched.trace...), patched.calls
+	q.trace, q.calls, q.awaitsInstant = append(q.trace[:0], patched.trace...), patched.calls, patched.awaitsInstant
 	q.mutex.Lock()
 	recipients := s.setResult(q, labeled, true)
 	q.readSet, q.isIndexWider = r.readSet, r.isIndexWider

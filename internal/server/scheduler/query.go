@@ -63,10 +63,11 @@ type query struct {
 	isRemoved atomic.Bool
 	cell      *queryCell // passes to another query once this one is removed
 
-	// The next three fields belong to the refresh in progress. trace and calls describe the current result, or are empty.
-	trace      patch.Trace
-	calls      []subqueryCall
-	isCheckDue bool // a run has to check the next patch
+	// The next four fields belong to the refresh in progress. trace and calls describe the current result, or are empty.
+	trace         patch.Trace
+	calls         []subqueryCall
+	awaitsInstant bool // of the run that trace describes
+	isCheckDue    bool // a run has to check the next patch
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

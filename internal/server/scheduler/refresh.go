@@ -259,6 +259,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
 	}
 	w.trace, q.calls = w.getFrame(0).takeTrace(w.trace[:0])
+	q.awaitsInstant = w.snapshot.GetClock().AwaitsInstant
 	if !bytes.Equal(q.trace, w.trace) {
 		q.trace = append(patch.Trace(nil), w.trace...)
 	}

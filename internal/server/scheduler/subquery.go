@@ -71,7 +71,7 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 	offset, firstSpanIndex := len(w.snapshot.GetReadSet()), w.snapshot.CountSpans()
 	shared, hash := w.subqueries.findOutcome(&key, identity)
 	if shared != nil && !shared.isPatched {
-		w.snapshot.GetClock().LimitValidity(shared.validUntil)
+		w.snapshot.GetClock().AddDependencies(function.Clock{ValidUntil: shared.validUntil, AwaitsInstant: shared.awaitsInstant})
 		if err := w.snapshot.AddReadSet(shared.readSet); err != nil {
 			return shared.outcome, err
 		}
@@ -96,12 +96,12 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 // runSubquery returns an outcome whose read set shares the memory of w.snapshot.
 func (w *worker) runSubquery(key subqueryKey, identity function.Identity, run func(*patch.Recorder) (function.Outcome, error)) (*subqueryOutcome, error) {
 	clock, frame := w.snapshot.GetClock(), w.getFrame(key.depth)
-	defer clock.LimitValidity(clock.ValidUntil) // of the parent, which other parents do not share
-	clock.ValidUntil = 0
+	defer clock.AddDependencies(*clock) // of the parent, which other parents do not share
+	clock.ValidUntil, clock.AwaitsInstant = 0, false
 	frame.begin(w.snapshot)
 	outcome, err := run(&frame.recorder)
 	frame.recorder.End()
-	traced := tracedRun{readSet: w.snapshot.GetReadSet()[frame.readSetOffset:], validUntil: clock.ValidUntil}
+	traced := tracedRun{readSet: w.snapshot.GetReadSet()[frame.readSetOffset:], validUntil: clock.ValidUntil, awaitsInstant: clock.AwaitsInstant}
 	traced.trace, traced.calls = frame.takeTrace(nil)
 	return &subqueryOutcome{key: key, identity: identity, outcome: outcome, result: &patch.Subresult{Text: outcome.Value}, tracedRun: traced}, err
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A result that depends on time is exact only below its function.Clock.ValidUntil. Exactness needs no timer: a refresh at or above
-// that timestamp runs the function. The timers below only start that refresh, after each answer of the oracle.
+// that timestamp runs the function, or compares every read. The timers below only start that refresh, after each answer of the oracle.
 
 // validity is the part of a query that says until when its result holds. The query's mutex guards it.
 type validity struct {
