@@ -37,8 +37,11 @@ type SpanReader interface {
 // Request asks for the result of a query at To, given its Result and Trace at From. To must be below the
 // function.Clock.ValidUntil of that result, unless only expiries limit that and ChangedKeys is AllKeys.
 type Request struct {
-	History  History
-	From, To kv.Timestamp
+	History       History
+	RetainedReads RetainedReads
+	// RetainsReads asks to store the reads that have changed, since the next patch may be late.
+	RetainsReads bool
+	From, To     kv.Timestamp
 	// ChangedKeys contains each key of ReadSet that was written above From and at or below To.
 	ChangedKeys KeyFilter
 	// ReadSet has one arbitrary span in place of the spans of each call in Subqueries.
@@ -154,15 +157,8 @@ func (p *Patcher) findChanges(request *Request, reads reader) bool {
 
 // compareRead reports whether the function cannot tell the rows of span at request.To from the rows at request.From.
 func (p *Patcher) compareRead(request *Request, span kv.Span, traced tracedRead) bool {
-	clear(p.pairs)
-	p.pairs = p.pairs[:0]
-	validUntil := p.ValidUntil
-	if !p.appendPairs(request.History, span, traced, request.From) {
-		return false
-	}
-	p.ValidUntil = validUntil // the rows at From are replaced, or are read again
-	count := len(p.pairs)
-	if !p.appendPairs(request.History, span, traced, request.To) || len(p.pairs) != 2*count || traced.rowCount > 0 && traced.rowCount != count {
+	count, isKnown := p.readPairs(request, span, traced)
+	if !isKnown || len(p.pairs) != 2*count || traced.rowCount > 0 && traced.rowCount != count {
 		return false
 	}
 	byteCount := 0

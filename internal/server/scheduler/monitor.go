@@ -115,7 +115,8 @@ func (s *Scheduler) monitorStaleness() {
 			overdue = known[1].timestamp
 		}
 		s.overdue.Store(overdue)
-		s.subqueries.removeOutcomesBelow(samples.GetFirst().timestamp)
+		s.subqueries.removeEntriesBelow(samples.GetFirst().timestamp)
+		s.retainedReads.removeEntriesBelow(samples.GetFirst().timestamp)
 		s.samples.Store(new(slices.Clone(samples.GetElements())))
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })

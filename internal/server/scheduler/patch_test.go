@@ -3,12 +3,14 @@ package scheduler
 import (
 	"math"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -83,4 +85,30 @@ func TestMovedExpiryNeedsNoRun(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHerdOfALargeRowThatChangesOftenIsPatched(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const writeCount = 40
+		var runCount atomic.Int64
+		f.program["copy"], f.patchCheckInterval = copyNumber(&runCount, 0), math.MaxUint64
+		writeNumber := func(number int) {
+			f.write(string(rowKey), string(value.AppendRow(nil, []value.Value{value.NewNumber(float64(number)), value.NewString(strings.Repeat("x", 3000))})))
+		}
+		writeNumber(0)
+		var subscribers []*recorder
+		for index := range 2 * batch.MinHerdSize {
+			subscribers = append(subscribers, f.subscribe(newRequest("copy", strconv.Itoa(index))))
+		}
+		runCount.Store(0)
+		for number := range writeCount {
+			writeNumber(number + 1)
+			sleepFor(5 * time.Millisecond)
+		}
+		sleepFor(time.Second)
+		for _, subscriber := range subscribers {
+			require.Equal(t, strconv.Itoa(writeCount), subscriber.events[len(subscriber.events)-1])
+		}
+		require.EqualValues(t, 1, runCount.Load(), "the check of the first patch")
+	})
 }

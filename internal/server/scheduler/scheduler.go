@@ -47,7 +47,8 @@ type Config struct {
 	PatchCheckInterval uint64
 	// InitialPatchCheckCount is the number of first patches of a function that are all checked. The first always is.
 	InitialPatchCheckCount uint64
-	// SubqueryTableBytes bounds the outcomes of subqueries that are kept for other parents. 0 selects MaxSubqueryTableBytes.
+	// SubqueryTableBytes bounds the outcomes of subqueries that are kept for other parents, and the retained reads of herds.
+	// 0 selects MaxSubqueryTableBytes.
 	SubqueryTableBytes int
 	Monitor            *runlog.Monitor // may be nil
 }
@@ -73,6 +74,7 @@ type Scheduler struct {
 	// cause of each patchQueue.
 	defaultCaller, deliveries, patches batch.Flow
 	subqueries                         subqueryTable
+	retainedReads                      retainedReadTable
 	registrar                          registrar
 	timers                             validityTimers
 	isStalled                          func(kv.Span) bool // cache.IsStalled, bound once
@@ -133,7 +135,9 @@ func New(config Config) *Scheduler {
 		barrierRuns:  map[barrierRunKey]*barrierRun{},
 	}
 	s.patchCheckInterval, s.initialPatchCheckCount = max(config.PatchCheckInterval, 1), config.InitialPatchCheckCount
-	s.subqueries.initialize(cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes))
+	sharedBytes := cmp.Or(config.SubqueryTableBytes, MaxSubqueryTableBytes)
+	s.retainedReads.initialize(sharedBytes / 4)
+	s.subqueries.initialize(sharedBytes - sharedBytes/4)
 	s.closed = batch.NewMailbox(s.pool, s.removeClosed)
 	s.closed.Route = batch.Route{Class: batch.Continuation}
 	s.isStalled = s.cache.IsStalled

@@ -82,7 +82,7 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 			return shared.outcome, err
 		}
 		shared.readSet = slices.Clone(shared.readSet)
-		w.subqueries.storeOutcome(hash, shared)
+		w.subqueries.storeEntry(hash, shared)
 	}
 	if shared.outcome.Thrown == nil {
 		parent := w.getFrame(subquery.Depth - 1)
@@ -138,6 +138,6 @@ func (s *Scheduler) refreshSubquery(r *refresh, w *worker, previous *subqueryOut
 	if !next.measureSize() {
 		return nil
 	}
-	s.subqueries.storeOutcome(hash, next)
+	s.subqueries.storeEntry(hash, next)
 	return next
 }

@@ -17,7 +17,7 @@ func TestOutcomesInUseDoNotDisplaceEachOther(t *testing.T) {
 		key := subqueryKey{name: name, arguments: strconv.Itoa(argument), stamp: kv.Stamp{Timestamp: timestamp}}
 		found, hash := table.findOutcome(&key, nil)
 		if found == nil {
-			table.storeOutcome(hash, &subqueryOutcome{key: key, byteCount: outcomeBytes})
+			table.storeEntry(hash, &subqueryOutcome{key: key, byteCount: outcomeBytes})
 		}
 		return found != nil
 	}
@@ -29,7 +29,7 @@ func TestOutcomesInUseDoNotDisplaceEachOther(t *testing.T) {
 	}
 	require.False(t, loadOrStore("private", capacity-1, 1), "the table is bounded")
 
-	table.removeOutcomesBelow(3)
-	table.removeOutcomesBelow(3)
+	table.removeEntriesBelow(3)
+	table.removeEntriesBelow(3)
 	require.False(t, loadOrStore("common", 0, 1))
 }
