@@ -7,4 +7,5 @@
 - **Fix:** The clock of a run records whether it has asked about a future instant. If not, a refresh at the end of the validity compares every read,
   which finds the rows that have expired and the next expiry. A run that awaits an instant, itself or in a subquery, still runs at the earlier of the
   two.
+- **Result:** 180,000 patches and no run in the same test.
 - **Test:** `TestMovedExpiryNeedsNoRun`.
