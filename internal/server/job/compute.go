@@ -23,10 +23,14 @@ const (
 	abandonMargin = time.Second
 	// maxYieldedCount bounds the workers of the pool that the abandoned runs of one function keep without a processor.
 	maxYieldedCount = 1024
+	// maxRunCountBesideAbandoned bounds the slots of a function whose abandoned runs may keep all its processors. Further jobs are deferred.
+	maxRunCountBesideAbandoned = maxConcurrentCount / 8
 )
 
 // errAbandoned ends the transaction of a run whose attempt has continued without it.
 var errAbandoned = errors.New("the run was abandoned")
+
+var errBehindAbandonedRuns = errors.New("the function has runs that cannot be stopped, and further runs that wait for a CPU")
 
 // computation runs the function of one transaction in the fair queue, so that scheduled mutations take turns with the work of
 // clients. They have one cause, whose cap leaves processors to clients, and each function is a caller.
@@ -48,23 +52,36 @@ type computation struct {
 // blockingSnapshot is the snapshot of a transaction.
 type blockingSnapshot interface{ SetBlocker(cache.Blocker) }
 
-func (r *Runner) getFlow(functionName string) *batch.Flow {
+// functionState is what the runs of one function share.
+type functionState struct {
+	flow           batch.Flow
+	runCount       atomic.Int64 // of runs that are queued or in progress
+	abandonedCount atomic.Int64 // of those
+}
+
+func (r *Runner) getFunctionState(functionName string) *functionState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.flows[functionName] == nil {
-		r.flows[functionName] = &batch.Flow{}
+	if r.functions[functionName] == nil {
+		r.functions[functionName] = &functionState{}
 	}
-	return r.flows[functionName]
+	return r.functions[functionName]
 }
 
 // runFunction sets the clock of call once it has a processor, and runs callee. It gives up the wait when c.ctx ends.
 func (c *computation) runFunction(name string, callee function.Function, call *function.Call) (outcome function.Outcome, err error) {
 	c.busyTime = 0
+	state := c.getFunctionState(name)
+	runCount, abandonedCount := state.runCount.Add(1), state.abandonedCount.Load()
+	defer state.runCount.Add(-1)
+	if abandonedCount > 0 && runCount-abandonedCount > maxRunCountBesideAbandoned {
+		return function.Outcome{}, errBehindAbandonedRuns
+	}
 	defer func(startTime time.Time) { c.busyTime += time.Since(startTime) }(time.Now())
 	var isTaken atomic.Bool
 	done, snapshot := make(chan struct{}), call.Snapshot.(blockingSnapshot)
 	abandoned := make(chan *function.Error, 1)
-	c.Pool.AddTo(batch.Route{Class: batch.Background, Cause: &c.flow, Caller: c.getFlow(name)}, batch.JobFunc(func(w *batch.Worker) {
+	c.Pool.AddTo(batch.Route{Class: batch.Background, Cause: &c.flow, Caller: &state.flow}, batch.JobFunc(func(w *batch.Worker) {
 		if isTaken.Swap(true) {
 			return
 		}
@@ -72,7 +89,7 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 		c.setWorker(w)
 		defer c.setWorker(nil)
 		if native, isNative := callee.(function.Native); isNative {
-			defer time.AfterFunc(watchInterval, func() { c.watchNativeRun(name, native.GetTimeLimit(), done, abandoned) }).Stop()
+			defer time.AfterFunc(watchInterval, func() { c.watchNativeRun(state, native.GetTimeLimit(), done, abandoned) }).Stop()
 		}
 		call.Coroutine = &w.Coroutine
 		call.WallClock = c.GetTime()
@@ -99,24 +116,24 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 	}
 }
 
-// watchNativeRun sends the failure of a run of the function called name once that is past its timeLimit without a read. It returns
+// watchNativeRun sends the failure of a run once that is past its timeLimit without a read. It returns
 // when done is closed.
-func (c *computation) watchNativeRun(name string, timeLimit time.Duration, done <-chan struct{}, abandoned chan<- *function.Error) {
+func (c *computation) watchNativeRun(state *functionState, timeLimit time.Duration, done <-chan struct{}, abandoned chan<- *function.Error) {
 	var stopwatch cpuclock.Stopwatch
 	for runTime := time.Duration(0); runTime < timeLimit+abandonMargin; {
 		lap := min(stopwatch.TakeLap(), 2*watchInterval) // the process may have been paused
-		if c.checkRun(name) {
+		if c.checkRun(state) {
 			runTime += lap
 		}
 		if !waitForNextCheck(done, watchInterval) {
 			return
 		}
 	}
-	c.addAbandonedRuns(name, 1)
-	defer c.addAbandonedRuns(name, -1)
+	state.abandonedCount.Add(1)
+	defer state.abandonedCount.Add(-1)
 	abandoned <- function.NewError(errorcode.FunctionTimeout, "the function ran longer than the limit of %v without a table call, and cannot be stopped", timeLimit)
 	for delay := watchInterval; waitForNextCheck(done, delay); delay = min(2*delay, maxSleep) {
-		c.checkRun(name)
+		c.checkRun(state)
 	}
 }
 
@@ -132,8 +149,8 @@ func waitForNextCheck(done <-chan struct{}, delay time.Duration) bool {
 
 // checkRun reports whether the run is in the code of its function. If that function has an abandoned run, it frees the processor of a
 // run that is certainly blocked, since no goroutine computes. A run that loops keeps its processor, so the pool's caps bound such runs.
-func (c *computation) checkRun(name string) (isInFunction bool) {
-	abandonedCount := c.addAbandonedRuns(name, 0)
+func (c *computation) checkRun(state *functionState) (isInFunction bool) {
+	abandonedCount := state.abandonedCount.Load()
 	c.workerMutex.Lock()
 	defer c.workerMutex.Unlock()
 	if c.worker == nil || c.isReading {
@@ -144,14 +161,6 @@ func (c *computation) checkRun(name string) (isInFunction bool) {
 		c.worker.BeginBlocking()
 	}
 	return true
-}
-
-// addAbandonedRuns returns the new number of abandoned runs of the function called name that have not ended.
-func (r *Runner) addAbandonedRuns(name string, change int) int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.abandonedCounts[name] += change
-	return r.abandonedCounts[name]
 }
 
 // setWorker takes nil at the end of a run.

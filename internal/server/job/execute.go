@@ -134,7 +134,7 @@ func (a *attempt) finish(ctx context.Context, change jobChange, err error) (outc
 		return outcomeCommitted, nil, nil
 	case errors.Is(err, errJobGone):
 		return outcomeLost, nil, nil
-	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.As(err, new(noCapacityError)):
+	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.Is(err, errBehindAbandonedRuns) && !errors.As(err, new(noCapacityError)):
 		a.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
 	return outcomeRetried, nil, err

@@ -3,6 +3,7 @@ package job_test
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -158,4 +159,27 @@ func TestBlockedMutationFailsAndHoldsUpNeitherJobsNorTheShutdown(t *testing.T) {
 	c.schedule(`{"name":"healthy"}`)
 	c.requireCounts(0, `{"healthy":1}`)
 	stop()
+}
+
+func TestLoopingMutationsLeaveSlotsToOtherJobs(t *testing.T) {
+	var isStopped atomic.Bool
+	c := newGoCluster(t, func() *readset.App {
+		return newHookedApp(func() error {
+			for !isStopped.Load() {
+				runtime.Gosched()
+			}
+			return nil
+		})
+	})
+	c.retryDelays = []time.Duration{}
+	for range 200 {
+		c.MustCall(t, "jobs:scheduleHook", "")
+	}
+	c.schedule(`{"name":"healthy"}`)
+	c.startRunner()
+	defer isStopped.Store(true)
+	require.Eventually(t, func() bool {
+		counts, err := c.Call("jobs:count", "")
+		return err == nil && counts == `{"healthy":1}`
+	}, 5*time.Minute, 100*time.Millisecond)
 }
