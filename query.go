@@ -80,8 +80,9 @@ func (s Selection[Row]) In(values ...any) Selection[Row] {
 		}
 	}
 	converted, err := appendKey(make([]value.Value, 0, len(values)), values)
+	condition, _ := index.NewSetCondition(len(converted), func(valueIndex int) (value.Value, error) { return converted[valueIndex], nil })
 	s.reserveConditions(1)
-	s.query.Conditions = append(s.query.Conditions, index.Condition{Operator: index.In, Values: converted})
+	s.query.Conditions = append(s.query.Conditions, condition)
 	return s.fail(err)
 }
 

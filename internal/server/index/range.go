@@ -34,6 +34,23 @@ type Condition struct {
 	Values   []value.Value
 }
 
+// NewSetCondition returns the condition In for the valueCount values that getValue returns, without repetitions. It stops once more
+// than MaxSpanCount differ, which every index refuses.
+func NewSetCondition(valueCount int, getValue func(valueIndex int) (value.Value, error)) (Condition, error) {
+	capacity := min(valueCount, MaxSpanCount+1)
+	condition, isListed := Condition{Operator: In, Values: make([]value.Value, 0, capacity)}, make(map[value.Value]bool, capacity)
+	for valueIndex := 0; valueIndex < valueCount && len(condition.Values) <= MaxSpanCount; valueIndex++ {
+		member, err := getValue(valueIndex)
+		if err != nil {
+			return Condition{}, err
+		}
+		if !isListed[member] {
+			isListed[member], condition.Values = true, append(condition.Values, member)
+		}
+	}
+	return condition, nil
+}
+
 // BoundKind says whether a Bound includes its value.
 type BoundKind uint8
 

@@ -156,9 +156,18 @@ func (i *instance) readString(v quickjs.Value, name string) (string, error) {
 	return text, nil
 }
 
-// readKeyValue converts a component of a key or of a range. An object becomes an empty Composite,
-// which the session refuses.
+// readKeyValue converts a component of a key or of a range. It refuses a string that no key can hold, since the VM may have one copy of
+// a string that a list repeats many times.
 func (i *instance) readKeyValue(v quickjs.Value) (value.Value, error) {
+	component, err := i.readScalar(v)
+	if len(component.Text) > table.MaxKeyBytes {
+		return value.Value{}, function.NewLimitError("a string of %d bytes exceeds the limit of %d for a key", len(component.Text), table.MaxKeyBytes)
+	}
+	return component, err
+}
+
+// readScalar converts an object to an empty Composite, which the session refuses.
+func (i *instance) readScalar(v quickjs.Value) (value.Value, error) {
 	switch v.Kind() {
 	case quickjs.KindString:
 		text, err := i.readString(v, "a string")
@@ -233,10 +242,16 @@ func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (
 			return nil, function.NewUsageError("table %q has no field %q", target.Name, schema.RedactName(text))
 		}
 	}
+	textBytes := 0
 	for position, property := range properties {
 		assignment := &assignments[position]
 		if assignment.Value, err = i.readFieldValue(property); err != nil {
 			return nil, prefixError(err, "table %q: field %q: ", target.Name, target.Columns[assignment.ColumnID].Name)
+		}
+		textBytes += len(assignment.Value.Text)
+		if textBytes > maxQueuedBytes { // the session refuses a smaller row, and names its largest field
+			return nil, function.NewLimitError("table %q: the row exceeds the limit of %d bytes; its fields up to %q have %d",
+				target.Name, table.MaxRowBytes, target.Columns[assignment.ColumnID].Name, textBytes)
 		}
 	}
 	return assignments, nil
@@ -244,7 +259,7 @@ func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (
 
 func (i *instance) readFieldValue(v quickjs.Value) (value.Value, error) {
 	if v.Kind() != quickjs.KindObject {
-		return i.readKeyValue(v)
+		return i.readScalar(v)
 	}
 	text, err := i.appendJSON(nil, v, true)
 	if err != nil {

@@ -173,18 +173,12 @@ func canHavePath(validator *schema.Validator, names []string) bool {
 }
 
 // readSet converts the array that RangeConditions.in has copied.
-func (i *instance) readSet(list quickjs.Value) (_ index.Condition, err error) {
+func (i *instance) readSet(list quickjs.Value) (index.Condition, error) {
 	elements, isDense := list.GetElements()
 	if !isDense {
 		return index.Condition{}, function.NewUsageError("in() takes an array of values")
 	}
-	values := make([]value.Value, len(elements))
-	for valueIndex, element := range elements {
-		if values[valueIndex], err = i.readKeyValue(element); err != nil {
-			return index.Condition{}, err
-		}
-	}
-	return index.Condition{Operator: index.In, Values: values}, nil
+	return index.NewSetCondition(len(elements), func(valueIndex int) (value.Value, error) { return i.readKeyValue(elements[valueIndex]) })
 }
 
 // filterRow returns row as an object, or undefined if the filter rejects it or there is an error.

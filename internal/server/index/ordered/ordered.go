@@ -79,7 +79,7 @@ func (k Kind) countSpans(selected *index.Range) (int, error) {
 			spanCount *= len(condition.Values)
 		}
 		if spanCount > index.MaxSpanCount {
-			return 0, function.NewLimitError("%v: %d values or combinations of values exceed the limit of %d for in", k, spanCount, index.MaxSpanCount)
+			return 0, function.NewLimitError("%v: the distinct values or combinations of values exceed the limit of %d for in", k, index.MaxSpanCount)
 		}
 	}
 	for _, bound := range [...]*index.Bound{&selected.Lower, &selected.Upper} {
