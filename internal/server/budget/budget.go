@@ -26,7 +26,7 @@ const (
 	maxAccountBytes = 512 << 20
 	// accountBytes is the memory of an idle connection.
 	accountBytes = 2 << 10
-	// reserveDivisor sets the part of a Budget that only updates may use.
+	// reserveDivisor sets the part of a Budget that subscriptions cannot take, and the part of an account's limit that its requests always have.
 	reserveDivisor = 8
 )
 
@@ -34,7 +34,8 @@ const (
 type Purpose uint8
 
 const (
-	// ForRequest is new work that ends by itself.
+	// ForRequest is new work that ends by itself. Its refusal is retryable, so subscriptions, which do not end, must not cause it: a
+	// connection's first requests may exceed its limit, and use half of the reserve.
 	ForRequest Purpose = iota
 	// ForSubscription is new work that lasts. Above the connection's limit it is refused for good, since
 	// only the client's unsubscribe makes room.
@@ -119,6 +120,8 @@ type Account struct {
 	limitBytes int64
 	// usedBytes includes each held Shared in full, whoever pays for it.
 	usedBytes atomic.Int64
+	// requestBytes is the part of usedBytes with the purpose ForRequest.
+	requestBytes atomic.Int64
 }
 
 // Open attaches a new Account to b.
@@ -171,12 +174,17 @@ func (a *Account) Close() { a.caller.Load().addBytes(-accountBytes) }
 func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpose Purpose) *function.Error {
 	b := payer.budget
 	accountLimit, freeBytes := a.limitBytes, b.limitBytes-b.usedBytes.Load()-addedBytes
-	if purpose == ForUpdate {
+	heldBytes := a.usedBytes.Load() + addedBytes
+	switch {
+	case purpose == ForUpdate:
 		accountLimit *= 2
-	} else {
+	case purpose == ForRequest && a.requestBytes.Load()+addedBytes <= max(chargeBytes, accountLimit/reserveDivisor):
+		heldBytes = a.requestBytes.Load() + addedBytes
+		freeBytes -= b.limitBytes / reserveDivisor / 2
+	default:
 		freeBytes -= b.limitBytes / reserveDivisor
 	}
-	switch heldBytes := a.usedBytes.Load() + addedBytes; {
+	switch {
 	case chargeBytes > accountLimit:
 		return function.NewLimitError("this needs about %s of memory; the limit of a connection is %s", formatBytes(chargeBytes), formatBytes(accountLimit))
 	case heldBytes > accountLimit && purpose == ForRequest:
@@ -195,6 +203,7 @@ func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCou
 type Charge struct {
 	payer     *caller
 	byteCount int64
+	isRequest bool // its first purpose was ForRequest
 }
 
 // GetBytes returns the size of the charge.
@@ -209,7 +218,7 @@ func (a *Account) Resize(charge *Charge, byteCount int, purpose Purpose) *functi
 		return nil
 	}
 	if previous == 0 {
-		charge.payer = a.caller.Load()
+		charge.payer, charge.isRequest = a.caller.Load(), purpose == ForRequest
 	}
 	// The first check keeps a hopeless charge from displacing others for a moment. The second covers
 	// concurrent charges.
@@ -237,5 +246,8 @@ func (a *Account) Release(charge *Charge) { a.Shrink(charge, 0) }
 func (a *Account) addBytes(charge *Charge, byteCount int64) {
 	charge.byteCount += byteCount
 	a.usedBytes.Add(byteCount)
+	if charge.isRequest {
+		a.requestBytes.Add(byteCount)
+	}
 	charge.payer.addBytes(byteCount)
 }

@@ -184,3 +184,23 @@ func BenchmarkReplaceResult(b *testing.B) {
 		}
 	})
 }
+
+func TestSubscriptionsLeaveRoomForRequests(t *testing.T) {
+	const connectionLimit = testLimitBytes / 4
+	for _, connectionCount := range []int{1, 50} { // which fill the limit of a connection, or the share of their caller
+		b := New(testLimitBytes)
+		var accounts []*Account
+		for range connectionCount {
+			accounts = append(accounts, openAccount(b, "a"))
+		}
+		for _, account := range accounts {
+			fillAccount(account, 64, ForSubscription)
+		}
+		var charge Charge
+		require.Nil(t, accounts[0].Resize(&charge, connectionLimit/(4*connectionCount), ForRequest), "%d connections", connectionCount)
+		accounts[0].Release(&charge)
+		requestBytes := fillAccount(accounts[0], 1<<10, ForRequest)
+		require.Greater(t, requestBytes, connectionLimit/16)
+		require.LessOrEqual(t, requestBytes, connectionLimit/reserveDivisor)
+	}
+}

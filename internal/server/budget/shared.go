@@ -27,7 +27,7 @@ func (a *Account) Retain(shared *Shared, purpose Purpose) *function.Error {
 	if shared.referenceCount.Add(1) == 1 {
 		shared.mutex.Lock()
 		if shared.charge.payer == nil { // the last Drop may not have refunded it yet
-			shared.charge = Charge{a.caller.Load(), byteCount}
+			shared.charge = Charge{payer: a.caller.Load(), byteCount: byteCount}
 			shared.charge.payer.addBytes(byteCount)
 		}
 		shared.mutex.Unlock()
