@@ -25,6 +25,9 @@ const (
 	// A function may hold functionShare times the capacity that is still free, and a caller callerShare times. So one function
 	// whose service hangs takes at most 3/4 of the capacity, and one caller at most 1/2.
 	functionShare, callerShare = 3, 1
+	// functionGrowthShare replaces functionShare for runs that have started. A burst of jobs fills functionShare, and its runs would
+	// otherwise grow and finish one at a time.
+	functionGrowthShare = 7
 )
 
 // usage is what some runs hold.
@@ -45,10 +48,12 @@ type admission struct {
 	// See growth.go.
 	waiters       list.List    // of *waiter, oldest first
 	overdraftRoot *Reservation // nil unless total exceeds limitBytes
+	hasExemptRoot map[shareKey]bool
 }
 
 func (a *admission) initialize(limitBytes int) {
 	a.limitBytes, a.byFunction, a.byCaller = cmp.Or(limitBytes, DefaultMemoryBytes), map[string]usage{}, map[budget.CallerKey]usage{}
+	a.hasExemptRoot = map[shareKey]bool{}
 }
 
 func (a *admission) close() {
@@ -106,7 +111,8 @@ type Reservation struct {
 	// The mutex of admission guards these.
 	held       usage // zero after Release
 	childCount int
-	treeBytes  int // of a root and all its descendants
+	treeBytes  int        // of a root and all its descendants
+	exemptions []shareKey // of a root: the shares that it exceeds
 }
 
 // CountAdmissibleJobs returns how many jobs of callee, which is called functionName, ReserveForJob would accept now.
@@ -140,7 +146,7 @@ func (r *Runner) reserve(functionName string, callee function.Function, caller b
 	case !a.isWithinFunctionShare(reservation, startBytes):
 		return nil, function.NewError(errorcode.Overloaded, "%d actions are running on this server, %d of them %s; the action did not start",
 			a.total.runCount, a.byFunction[functionName].runCount, functionName)
-	case !a.isWithinCallerShare(reservation, startBytes):
+	case !a.isWithinCallerShare(reservation, startBytes), a.hasExemptRoot[shareKey{caller: caller}]: // its started runs may wait for memory
 		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; the action did not start", a.byCaller[caller].runCount)
 	}
 	reservation.root = reservation
@@ -181,6 +187,9 @@ func (s *Reservation) Release() {
 	a.addUsage(s, usage{-s.held.runCount, -s.held.byteCount, -s.held.startingCount})
 	if s.parent != nil {
 		s.parent.childCount--
+	}
+	if s.root.treeBytes == 0 {
+		a.endExemptions(s.root)
 	}
 	a.serveWaiters()
 	s.runner.runs.Done()

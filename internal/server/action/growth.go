@@ -2,15 +2,18 @@ package action
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
 // A run that has started may have had effects, so it waits for the memory and the nested actions that it needs, and is not refused.
-// The runs that hold the capacity may all be waiting for more. Two rules let one of them finish:
+// The runs that hold the capacity may all be waiting for more. Three rules let one of them finish:
 //
+//   - One root of each caller and of each function, with its descendants, may grow beyond the share of that holder.
 //   - A run without a nested action in progress may start one beyond the shares.
 //   - One root, with its descendants, may exceed the limit. No root may hold more than the limit itself, so the total stays below twice that.
 
@@ -66,12 +69,57 @@ func (a *admission) tryAllowGrowth(s *Reservation, byteCount int) (isDecided boo
 	case s.root.treeBytes+byteCount > a.limitBytes:
 		return true, function.NewLimitError("%s needs more than the %s that all actions of this server may use; raise the server's --memory",
 			s.root.functionName, humanize.IBytes(uint64(a.limitBytes)))
+	case !a.tryAllowShares(s, byteCount):
+		return false, nil
 	case a.total.byteCount+byteCount <= a.limitBytes:
 		return true, nil
 	case a.overdraftRoot == nil:
 		a.overdraftRoot = s.root
 	}
 	return a.overdraftRoot == s.root, nil
+}
+
+// shareKey names a function or a caller. The other field is zero.
+type shareKey struct {
+	functionName string
+	caller       budget.CallerKey
+}
+
+// listExceededShares returns the holders of s that byteCount more would take beyond their shares. It requires the mutex.
+func (a *admission) listExceededShares(s *Reservation, byteCount int) (exceeded []shareKey) {
+	freeBytes := a.limitBytes - a.total.byteCount - byteCount
+	if a.byFunction[s.functionName].byteCount+byteCount > functionGrowthShare*freeBytes {
+		exceeded = append(exceeded, shareKey{functionName: s.functionName})
+	}
+	if s.caller != (budget.CallerKey{}) && a.byCaller[s.caller].byteCount+byteCount > callerShare*freeBytes {
+		exceeded = append(exceeded, shareKey{caller: s.caller})
+	}
+	return exceeded
+}
+
+// tryAllowShares reports whether the shares let s take byteCount more. A root that is exempt from one share is exempt from all,
+// so that two such roots never wait for each other. It requires the mutex.
+func (a *admission) tryAllowShares(s *Reservation, byteCount int) bool {
+	if len(s.root.exemptions) > 0 || a.overdraftRoot == s.root {
+		return true
+	}
+	exceeded := a.listExceededShares(s, byteCount)
+	if slices.ContainsFunc(exceeded, func(key shareKey) bool { return a.hasExemptRoot[key] }) {
+		return false
+	}
+	for _, key := range exceeded {
+		a.hasExemptRoot[key] = true
+	}
+	s.root.exemptions = exceeded
+	return true
+}
+
+// endExemptions requires the mutex.
+func (a *admission) endExemptions(root *Reservation) {
+	for _, key := range root.exemptions {
+		delete(a.hasExemptRoot, key)
+	}
+	root.exemptions = nil
 }
 
 // reserveNested returns the Reservation of an action that the run of s calls, also during a shutdown.
@@ -124,6 +172,9 @@ func (s *Reservation) TryAddMemory(byteCount int) bool {
 	previousBytes := s.held.byteCount
 	isDecided, err := s.tryAddMemory(byteCount)
 	if s.held.byteCount < previousBytes {
+		if len(s.root.exemptions) > 0 && len(a.listExceededShares(s, 0)) == 0 {
+			a.endExemptions(s.root)
+		}
 		a.serveWaiters()
 	}
 	return isDecided && err == nil

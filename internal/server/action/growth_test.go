@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/server/budget"
@@ -44,5 +45,44 @@ func TestOneRunAtATimeExceedsTheLimit(t *testing.T) {
 			run.Release()
 		}
 		require.Zero(t, runner.admission.getUsage())
+	})
+}
+
+func TestOnlyTheCallerBeyondItsShareWaitsForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limitBytes, growthBytes, runCount = 64 << 20, 4 << 20, 20
+		runner := NewRunner(Config{MemoryBytes: limitBytes})
+		defer runner.Shutdown(0)
+		reserve := func(callerName string) (*Reservation, error) {
+			return runner.reserve("app:"+callerName, &functiontest.Function{}, budget.CallerKey{Name: callerName})
+		}
+		var runs [runCount]*Reservation
+		for index := range runs {
+			runs[index], _ = reserve("large")
+			require.True(t, runs[index].TryAddMemory(0))
+		}
+		canFinish, results := make(chan struct{}), make(chan error, runCount)
+		for _, run := range runs {
+			go func() {
+				defer run.Release()
+				results <- run.AddMemory(t.Context(), growthBytes)
+				<-canFinish
+			}()
+		}
+		synctest.Wait()
+		assert.LessOrEqual(t, runner.admission.getUsage().byteCount, limitBytes/2+growthBytes)
+		_, err := reserve("large")
+		assert.ErrorContains(t, err, "overloaded")
+		other, err := reserve("other")
+		assert.True(t, err == nil && other.TryAddMemory(growthBytes), "another caller starts a run, which grows: %v", err)
+		other.Release()
+
+		close(canFinish)
+		for range runCount {
+			require.NoError(t, <-results)
+		}
+		synctest.Wait()
+		require.Zero(t, runner.admission.getUsage())
+		require.Empty(t, runner.admission.hasExemptRoot)
 	})
 }

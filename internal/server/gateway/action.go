@@ -27,7 +27,19 @@ var errRouteFailed = function.NewError(errorcode.FunctionError, "the function fa
 // HandleActions adds the routes of actions and of HTTP actions. An action continues if its client disconnects.
 func (g *Gateway) HandleActions(runner *action.Runner) {
 	g.HandleCaller(http.MethodPost, protocol.ActionPath, func(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
-		response := g.serveAction(runner, writer, request, principal)
+		var memory budget.Account
+		memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
+		defer memory.Close()
+		response := g.serveAction(runner, writer, request, principal, &memory)
+		replyBytes := len(response.Value) // which is written without a copy
+		if response.Error != nil {
+			replyBytes = outputCopyCount * getPayloadBytes(&response)
+		}
+		var replyCharge budget.Charge
+		defer memory.Release(&replyCharge)
+		if failure := reserveActionReply(&memory, &replyCharge, replyBytes); failure != nil {
+			response = protocol.Response{Error: toClientError(failure, false)}
+		}
 		g.recordOutcome(function.Action.String(), response.Error)
 		if response.Error != nil && response.Error.Code == errorcode.OutcomeUnknown {
 			response.Error.IsRetryable = false // unlike a mutation, the action would run again
@@ -35,13 +47,14 @@ func (g *Gateway) HandleActions(runner *action.Runner) {
 		if response.Error != nil {
 			writeResponse(writer, &response)
 		} else {
-			writeBytes(writer, http.StatusOK, append(append([]byte(`{"value":`), response.Value...), "}\n"...))
+			writeBytes(writer, http.StatusOK, []byte(`{"value":`), response.Value, []byte("}\n"))
 		}
 	})
 	g.routes.HandleFunc(function.RoutePrefix+"/", func(writer http.ResponseWriter, request *http.Request) {
 		var failure *protocol.Error
 		if status, err := g.serveHTTPAction(runner, writer, request); err != nil {
 			failure = toClientError(err, false)
+			failure.IsRetryable = failure.IsRetryable && failure.Code != errorcode.OutcomeUnknown
 			if status == 0 {
 				writeResponse(writer, &protocol.Response{Error: failure})
 			} else {
@@ -52,29 +65,36 @@ func (g *Gateway) HandleActions(runner *action.Runner) {
 	})
 }
 
-func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter, request *http.Request, principal auth.Principal) protocol.Response {
+// reserveActionReply charges a reply until it is written. The action has run, so the error invites no retry.
+func reserveActionReply(memory *budget.Account, charge *budget.Charge, byteCount int) *function.Error {
+	if byteCount <= freeBufferBytes {
+		return nil
+	}
+	if failure := memory.Resize(charge, byteCount, budget.ForUpdate); failure != nil {
+		return function.NewError(errorcode.OutcomeUnknown, "the action has run, but its reply cannot be sent, because %s", failure.Message)
+	}
+	return nil
+}
+
+func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter, request *http.Request, principal auth.Principal, memory *budget.Account) protocol.Response {
 	refuse := func(err error) protocol.Response {
 		return protocol.Response{Error: DescribeError(err, principal.IsAdmin)}
 	}
-	caller := getCallerKey(principal, request.RemoteAddr)
-	var memory budget.Account
-	memory.Open(g.config.Memory, caller)
-	defer memory.Close()
 	var body protocol.ActionCall
-	if err := readJSONBody(writer, request, &memory, &body); err != nil {
+	if err := readJSONBody(writer, request, memory, &body); err != nil {
 		return refuse(err)
 	}
 	if failure := normalizeCall(&body.Call); failure != nil {
 		return refuse(failure)
 	}
 	holder := account{key: getIdentityKey(principal)}
-	charge, failure := g.acquireRequest(&holder, &memory, body.Call)
+	charge, failure := g.acquireRequest(&holder, memory, body.Call)
 	if failure != nil {
 		return refuse(failure)
 	}
-	defer g.releaseRequest(&holder, &memory, charge)
+	defer g.releaseRequest(&holder, memory, charge)
 	outcome, err := runner.Call(action.Request{
-		Function: body.Function, Arguments: body.Arguments, ID: body.RequestID, Principal: principal, Caller: caller, Flow: memory.GetFlow(),
+		Function: body.Function, Arguments: body.Arguments, ID: body.RequestID, Principal: principal, Caller: memory.GetCaller(), Flow: memory.GetFlow(),
 	})
 	switch {
 	case err != nil:
@@ -126,6 +146,11 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 		return 0, function.ToError(err)
 	case outcome.Thrown != nil: // senders retry after a status of 500, but may drop an event after one of 4xx
 		return http.StatusInternalServerError, errRouteFailed
+	}
+	var replyCharge budget.Charge
+	defer memory.Release(&replyCharge)
+	if failure := reserveActionReply(&memory, &replyCharge, len(exchange.ResponseBody)); failure != nil {
+		return 0, failure
 	}
 	writeExchange(writer, exchange)
 	return 0, nil

@@ -112,9 +112,14 @@ func writeBody(writer http.ResponseWriter, status int, response *protocol.Respon
 	writeBytes(writer, status, *body)
 }
 
-func writeBytes(writer http.ResponseWriter, status int, body []byte) {
+// writeBytes sends a body that consists of parts.
+func writeBytes(writer http.ResponseWriter, status int, parts ...[]byte) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
 	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("Content-Length", strconv.Itoa(byteCount))
 	writer.WriteHeader(status)
-	_ = writeWithTimeout(writer, body, defaultTimeouts.Write) // the client has gone
+	_ = writePartsWithTimeout(writer, parts, defaultTimeouts.Write) // the client has gone
 }

@@ -293,11 +293,17 @@ func readJSONBody(writer http.ResponseWriter, request *http.Request, memory *bud
 
 // writeWithTimeout writes and flushes data, and fails if the client stops accepting it.
 func writeWithTimeout(writer http.ResponseWriter, data []byte, timeout time.Duration) error {
+	return writePartsWithTimeout(writer, [][]byte{data}, timeout)
+}
+
+func writePartsWithTimeout(writer http.ResponseWriter, parts [][]byte, timeout time.Duration) error {
 	controller := http.NewResponseController(writer)
-	for chunk := range slices.Chunk(data, maxUnsentBytes) {
-		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // the write reports a closed socket
-		if _, err := writer.Write(chunk); err != nil {
-			return err
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, maxUnsentBytes) {
+			_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // the write reports a closed socket
+			if _, err := writer.Write(chunk); err != nil {
+				return err
+			}
 		}
 	}
 	return errors.Join(controller.Flush(), controller.SetWriteDeadline(time.Time{}))

@@ -46,7 +46,11 @@ func (m *uploadMemory) reserve(ctx context.Context, byteCount int64) (release fu
 
 // serveWithinMemory calls handler once the memory for the body of an admin request is reserved.
 func (g *Gateway) serveWithinMemory(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	release, err := g.adminMemory.reserve(request.Context(), adminBodyCopyCount*min(request.ContentLength, g.adminMemory.limitBytes))
+	bodyBytes := min(request.ContentLength, g.adminMemory.limitBytes)
+	if request.Header.Get("Content-Encoding") != "" {
+		bodyBytes = -1 // its size is unknown until ReadBody has decompressed it
+	}
+	release, err := g.adminMemory.reserve(request.Context(), adminBodyCopyCount*bodyBytes)
 	if err != nil {
 		return // the client has gone
 	}

@@ -34,6 +34,16 @@ func TestAdminBodiesWaitForMemory(t *testing.T) {
 	})
 }
 
+func TestCompressedAdminBodyGetsAllTheMemory(t *testing.T) {
+	g := &Gateway{adminMemory: newUploadMemory(1 << 20)}
+	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("x"))
+	request.Header.Set("Content-Encoding", "zstd")
+	hasFreeMemory := true
+	handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { hasFreeMemory = g.adminMemory.semaphore.TryAcquire(1) })
+	g.serveWithinMemory(handler, httptest.NewRecorder(), request)
+	require.False(t, hasFreeMemory)
+}
+
 func TestLargeHeadersWaitForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gateway{headerMemory: newUploadMemory(maxRawHeaderBytes * uploadMemoryDivisor)}
