@@ -222,7 +222,12 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 }
 
 // installRange caches c.draft, which was just read, as the content of span. It requires c.mutex.
+// If span overlaps too many segments for one hold of the mutex, it only removes some, so that a later fill succeeds.
 func (c *Cache) installRange(span kv.Span, level usageLevel) {
+	if step, isWhole := c.segments.findLastStep(span); !isWhole {
+		c.segments.replaceRange(step, nil, 0)
+		return
+	}
 	writes := c.findWrites(span, c.draft.base)
 	if c.log.getFloor().Timestamp <= c.draft.base && c.draft.addWrites(writes) {
 		c.segments.replaceRange(c.mergeEmptyNeighbors(span), &c.draft, level)

@@ -86,16 +86,15 @@ func (c *Cache) advanceReset() []kv.Span {
 	return c.activeReset.spans
 }
 
-// removeSpans uncaches spans, and holds c.mutex for one shard of the points at a time. Raising the floor
-// first keeps a fill from before the reset out of the shards that are done.
+// removeSpans uncaches spans, and holds c.mutex for one step of the segments or one shard of the points at a time. Raising the floor
+// first keeps a fill from before the reset out of the parts that are done.
 func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
 	c.mutex.Lock()
 	c.log.raiseFloor(resetStamp)
-	for _, span := range spans {
-		c.segments.replaceRange(span, nil, 0)
-	}
-	c.enforceMemoryLimit() // the two ends of a segment that was cut may take more than the whole did
 	c.mutex.Unlock()
+	for _, span := range spans {
+		c.uncacheRange(span)
+	}
 	for shard := range uint64(shardCount) {
 		c.points.prefetchKeys(shard)
 		c.mutex.Lock()

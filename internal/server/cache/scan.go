@@ -42,7 +42,7 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 		}
 		s.recordSpan(span)
 		if progress.expiredCount >= max(minUncachedExpiredCount, progress.visitedCount) {
-			s.cache.uncacheRange(span)
+			s.cache.uncacheRange(span) // no write removes an expired pair from the cache, but a read of storage omits it
 		}
 		s.openScans = s.openScans[:outerLength]
 	}()
@@ -72,11 +72,21 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 	return s.err
 }
 
-// uncacheRange drops the pairs of span. No write removes an expired pair from the cache, but a read of storage omits it.
+// uncacheRange drops the segments of the range span, and holds c.mutex for one step at a time.
 func (c *Cache) uncacheRange(span kv.Span) {
+	for isDone := false; !isDone; {
+		span, isDone = c.uncacheLastStep(span)
+	}
+}
+
+// uncacheLastStep returns the part of span that remains.
+func (c *Cache) uncacheLastStep(span kv.Span) (remaining kv.Span, isDone bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.segments.replaceRange(span, nil, usedByTransaction)
+	step, isWhole := c.segments.findLastStep(span)
+	c.segments.replaceRange(step, nil, 0)
+	c.enforceMemoryLimit() // the two ends of a segment that was cut may take more than the whole did
+	return kv.Span{Start: span.Start, End: step.Start}, isWhole
 }
 
 // trimToVisited returns the part of span up to and including lastKey, valid until the next call.

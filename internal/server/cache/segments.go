@@ -65,7 +65,7 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 		overlapping = append(overlapping, old)
 	}
 	for _, old := range overlapping {
-		level = max(level, old.usage.level.Load())
+		level = combineLevels(level, old.usage.level.Load())
 		t.removeSegment(old)
 		t.insertPart(old, kv.Span{Start: old.span.Start, End: span.Start})
 		t.insertPart(old, kv.Span{Start: span.End, End: old.span.End})
@@ -73,6 +73,20 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 	if content != nil {
 		t.insertSplit(span, content.validity, content.versions, level)
 	}
+}
+
+// findLastStep returns the longest trailing part of the range span that overlaps at most maxStepSegmentCount segments, and whether that
+// is all of span.
+func (t *segmentTree) findLastStep(span kv.Span) (step kv.Span, isWhole bool) {
+	step = kv.Span{Start: span.End, End: span.End}
+	for range maxStepSegmentCount {
+		previous := t.root.Load().findLast(step.Start, false)
+		if previous == nil || bytes.Compare(previous.span.Start, span.Start) <= 0 {
+			return span, true
+		}
+		step.Start = previous.span.Start
+	}
+	return step, false
 }
 
 func (t *segmentTree) insertPart(old *segment, part kv.Span) {

@@ -17,10 +17,13 @@ type hashCount struct{ hash, count uint32 }
 
 func (m *hashMultiset) getMask() uint32 { return uint32(len(m.slots) - 1) }
 
-// prefetch and findIndex require an earlier add.
-func (m *hashMultiset) prefetch(hash uint32) { memory.Prefetch(&m.slots[hash&m.getMask()]) }
+func (m *hashMultiset) prefetch(hash uint32) {
+	if m.usedCount > 0 {
+		memory.Prefetch(&m.slots[hash&m.getMask()])
+	}
+}
 
-// findIndex returns the slot of hash, or else the free slot for it.
+// findIndex returns the slot of hash, or else the free slot for it. It requires an earlier add.
 func (m *hashMultiset) findIndex(hash uint32) uint32 {
 	index := hash & m.getMask()
 	for m.slots[index].count > 0 && m.slots[index].hash != hash {
