@@ -1,12 +1,12 @@
-# With cgo, a storage node exceeds its memory budget (open)
+# With cgo, a storage node exceeds its memory budget
 
 - **Found:** `TestMemoryBudget` failed on few cores of a busy machine, with one store at 1,151 and 1,181 MiB of 1,024. It had passed on 8 idle cores.
 - **Cause:** `go test` and a plain `go build` use cgo wherever a C compiler is installed, and Pebble then takes its block cache from `malloc`. glibc reuses a freed block only within its arena, and blocks that stay cached keep it from returning the rest.
   In a further run, a store with a cache of 512 MiB had up to 899 MiB outside the Go runtime, against about 30 without cgo. The collector's limit subtracts that, but no collection frees it.
 - **Control:** In the test below, four threads fill a cache of 96 MiB in turn, which adds 371 MiB. With one arena, the excess is gone.
 - **Wrong guess:** That cgo explained all of it, after the first run without cgo had passed. See below.
-- **Open:** Releases and `make build` have no cgo, and the manual asks that of Go apps. `MALLOC_ARENA_MAX=1` was not tried on a cluster. A binary with cgo could set that itself, or warn at its start.
-- **Test:** `TestKnownIssueBlockCacheExceedsItsSizeWithCgo`.
+- **Fix:** A constructor in package `engine` limits glibc to one arena, before the first thread starts. All calls of `malloc` in such a binary then share a lock; that cost was not measured. Releases have no cgo.
+- **Test:** `TestBlockCacheKeepsItsSizeWithCgo`, which was an expected failure.
 
 ## Without cgo
 
@@ -20,3 +20,6 @@ Peak MiB of `TestMemoryBudget` on 3 cores, which compilers and other tests share
 | No cgo | 995, **1,041**, 837 | 919 |
 
 Each run's highest peak came during the import. The collector's limit is [soft](../memory-budget.md#cost), and its margin is a tenth of the budget. A collection that waits for CPU probably lets the writes overrun that margin; this was not traced.
+
+The overshoot was at most 119 MiB above the collector's limit. It follows the rate of allocation and not the budget, so the margin is now at least 160 MiB (`TestSmallBudgetHasALargerMargin`).
+A process with 1 GiB thus collects from 864 MiB instead of 922. [The memory of writes](../memory-of-writes.md) has the peaks since.

@@ -29,8 +29,11 @@ const (
 	maxAdvanceDivisor = 3
 	// adjustmentInterval is how long the collector's settings may lag behind the memory outside the Go heap.
 	adjustmentInterval = 100 * time.Millisecond
-	// marginDivisor sets the part of a budget that covers that lag, and the runtime's overshoot of its limit.
-	marginDivisor = 10
+	// marginDivisor sets the part of a budget that covers that lag, and the runtime's overshoot of its limit. The overshoot is what
+	// a process allocates while its collector waits for a processor, whatever its budget. So a small budget has minMarginBytes,
+	// up to the part that maxMarginDivisor sets.
+	marginDivisor, maxMarginDivisor = 10, 6
+	minMarginBytes                  = 160 << 20
 )
 
 // Memory describes the memory of a process. See journal/memory-budget.md.
@@ -96,10 +99,11 @@ func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
 		headroomBytes = min(headroomBytes, liveBytes*maxHeadroomPercent/100)
 	}
 	externalBytes := max(usage.residentBytes-usage.runtimeBytes, 0)
+	marginBytes := max(m.BudgetBytes/marginDivisor, min(minMarginBytes, m.BudgetBytes/maxMarginDivisor))
 	return collectorSettings{
 		headroomBytes: headroomBytes,
 		gcPercent:     int(backstopPercent*headroomBytes/liveBytes + 1),
-		limitBytes:    max(m.BudgetBytes-m.BudgetBytes/marginDivisor-externalBytes, 0),
+		limitBytes:    max(m.BudgetBytes-marginBytes-externalBytes, 0),
 	}
 }
 

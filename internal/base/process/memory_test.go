@@ -43,3 +43,9 @@ func TestCollectionStartsEarlyByWhatIsAllocatedDuringIt(t *testing.T) {
 		require.True(t, settings.isCollectionDue(test.expectedStartBytes, test.recentBytes, 4*adjustmentInterval), "%+v", test)
 	}
 }
+
+func TestSmallBudgetHasALargerMargin(t *testing.T) {
+	for budgetBytes, expectedMarginBytes := range map[int64]int64{600 << 20: 100 << 20, gibibyte: minMarginBytes, 10 * gibibyte: gibibyte} {
+		require.Equal(t, budgetBytes-expectedMarginBytes, Memory{BudgetBytes: budgetBytes}.computeSettings(memoryUsage{}).limitBytes)
+	}
+}

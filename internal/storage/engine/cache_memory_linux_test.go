@@ -4,7 +4,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -14,15 +13,13 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // With cgo, the block cache comes from malloc, and glibc reuses a freed block only for the threads of its arena.
 // See journal/bugs/cgo-exceeds-memory-budget.md.
-func TestKnownIssueBlockCacheExceedsItsSizeWithCgo(t *testing.T) {
+func TestBlockCacheKeepsItsSizeWithCgo(t *testing.T) {
 	const arenaVariable, maxArenaCount = "MALLOC_ARENA_MAX", "256"
-	if os.Getenv(arenaVariable) != maxArenaCount { // a process of its own has no freed memory of other tests, and an arena for each thread
+	if os.Getenv(arenaVariable) != maxArenaCount { // a process of its own has no freed memory of other tests, and would have an arena for each thread
 		command := exec.Command(os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
 		command.Env = append(os.Environ(), arenaVariable+"="+maxArenaCount)
 		output, err := command.CombinedOutput()
@@ -68,11 +65,7 @@ func TestKnownIssueBlockCacheExceedsItsSizeWithCgo(t *testing.T) {
 		}()
 		<-isDone
 	}
-	var violation error
-	if addedBytes := measureResidentBytes(t) - startBytes; addedBytes > cacheBytes*3/2 {
-		violation = fmt.Errorf("a cache of %d MiB has added %d MiB of resident memory", cacheBytes>>20, addedBytes>>20)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.LessOrEqual(t, measureResidentBytes(t)-startBytes, cacheBytes*3/2, "the resident bytes that the cache has added")
 }
 
 func measureResidentBytes(t *testing.T) int {
