@@ -129,3 +129,12 @@ func (s *timedSnapshot) PrefetchRanges(spans []kv.Span, reverse bool, expectedCo
 	defer s.endRead(chargedTime)
 	return s.inner.PrefetchRanges(spans, reverse, expectedCount)
 }
+
+func (s *timedSnapshot) ReserveMemory(byteCount int) error {
+	chargedTime, err := s.checkTimeLimit()
+	if err != nil {
+		return err
+	}
+	defer s.endRead(chargedTime)
+	return s.inner.ReserveMemory(byteCount)
+}

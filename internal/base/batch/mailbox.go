@@ -30,13 +30,15 @@ func NewMailbox[Event any](pool *Pool, handle func([]Event)) *Mailbox[Event] {
 // Post adds an event.
 func (m *Mailbox[Event]) Post(event Event) { m.PostUnlessFull(event, -1) }
 
-// PostUnlessFull drops the event instead if maxCount are waiting.
-func (m *Mailbox[Event]) PostUnlessFull(event Event, maxCount int) {
+// PostUnlessFull drops the event instead if maxCount are waiting, and reports whether it has added the event.
+func (m *Mailbox[Event]) PostUnlessFull(event Event, maxCount int) (isAdded bool) {
 	m.mutex.Lock()
-	if maxCount < 0 || len(m.events) < maxCount {
+	isAdded = maxCount < 0 || len(m.events) < maxCount
+	if isAdded {
 		m.events = append(m.events, event)
 	}
 	m.scheduleAndUnlock()
+	return isAdded
 }
 
 // PostLazily adds an event that can wait until the handler runs for another reason.

@@ -198,6 +198,13 @@ func (t *Transaction) GetByteCount() (byteCount int) {
 	return byteCount
 }
 
+// EstimateCommitMemory returns the memory that a server needs to commit a transaction with itemCount writes and read spans, whose
+// GetByteCount is byteCount. Each item exists in the Transaction, in the messages to storage, and in a buffer of the connection.
+func EstimateCommitMemory(byteCount, itemCount int) int {
+	const copyCount, itemOverheadBytes = 3, 192
+	return copyCount*byteCount + itemOverheadBytes*itemCount
+}
+
 // Request identifies a client request that a transaction executes. Its record is stored
 // atomically with the commit, so at most one transaction per request ever commits.
 type Request struct {

@@ -265,3 +265,4 @@ func (s recentSnapshot) GetClock() *function.Clock {
 }
 
 func (recentSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+func (recentSnapshot) ReserveMemory(int) error                   { return nil }

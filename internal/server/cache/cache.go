@@ -36,7 +36,7 @@ type Config struct {
 	Host     host.Host
 	Store    kv.Store
 	MaxBytes int
-	// RunMemoryBytes bounds the rows that the runs in progress hold, beside those of one run.
+	// RunMemoryBytes bounds the rows that the runs in progress have read or written, beside those of one run.
 	RunMemoryBytes int
 	Registerer     prometheus.Registerer
 	Logger         *slog.Logger

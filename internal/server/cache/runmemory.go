@@ -20,9 +20,12 @@ const (
 	readCopyCount = 2
 	// pairOverheadBytes is the size of a decoded row's headers, and of its entry in the read set.
 	pairOverheadBytes = 64
+	// maxOlderWaiterCount bounds the runs with Options.ShedsLoad that wait. Each holds an admission permit that a small mutation could use.
+	maxOlderWaiterCount = 16
 )
 
-// runMemory bounds the rows that all runs in progress hold. A run learns its size only as it reads, so it reserves in steps.
+// runMemory bounds the rows that all runs in progress have read or written, and the transactions that await their outcomes. A run learns
+// its size only as it goes, so it reserves in steps.
 //
 // A step is granted if the run then holds no more than remains free, so large runs leave room for smaller runs. Any other step waits.
 // All runs may be waiting, so the oldest waiter becomes the exempt run, which continues up to the limits of one run. No run is restarted,
@@ -46,13 +49,14 @@ type reservation struct {
 	isWaiting      atomic.Bool
 }
 
-// request starts to raise r to totalBytes. r.isWaiting is true until that is granted, which notifies r.signal.
-func (m *runMemory) request(r *reservation, totalBytes int) {
+// request starts to raise r to totalBytes. r.isWaiting is true until that is granted, which notifies r.signal. It returns
+// the number of older runs that r waits behind.
+func (m *runMemory) request(r *reservation, totalBytes int) (olderWaiterCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.setRequest(r, totalBytes)
 	if m.tryGrant(r, true) {
-		return
+		return 0
 	}
 	r.isWaiting.Store(true)
 	index := len(m.waiters)
@@ -60,6 +64,7 @@ func (m *runMemory) request(r *reservation, totalBytes int) {
 		index--
 	}
 	m.waiters = slices.Insert(m.waiters, index, r)
+	return index
 }
 
 // tryExtend raises r to totalBytes if that needs neither a wait nor a new exemption.
@@ -119,6 +124,23 @@ func (m *runMemory) release(r *reservation) {
 	m.grantWaiters()
 }
 
+// transfer ends source, which is exempt or holds at least byteCount, and returns a reservation of byteCount.
+func (m *runMemory) transfer(source *reservation, byteCount int) *reservation {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	kept := &reservation{sequence: source.sequence, requestedBytes: byteCount}
+	if m.exempt == source {
+		m.exempt = nil
+		m.tryGrant(kept, true)
+	} else {
+		kept.heldBytes = byteCount
+		m.usedBytes += byteCount - source.heldBytes
+	}
+	source.sequence, source.heldBytes = 0, 0
+	m.grantWaiters()
+	return kept
+}
+
 func (m *runMemory) countWaiters() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -127,16 +149,36 @@ func (m *runMemory) countWaiters() int {
 
 // estimateMemoryBytes assumes that the function keeps every row that it has read.
 func (s *Snapshot) estimateMemoryBytes() int {
-	return s.fetchedBytes + readCopyCount*s.byteCount + pairOverheadBytes*s.keyCount
+	return s.fetchedBytes + readCopyCount*s.byteCount + pairOverheadBytes*s.keyCount + s.writeBytes
 }
 
 // reserveMemory reports whether the run has reserved what it holds. Otherwise it has failed the snapshot.
 func (s *Snapshot) reserveMemory() bool {
-	return s.estimateMemoryBytes() <= s.reservedBytes || s.extendReservation()
+	byteCount := s.estimateMemoryBytes()
+	return byteCount <= s.reservedBytes || s.extendReservation(byteCount+reservationStepBytes)
 }
 
-func (s *Snapshot) extendReservation() bool {
-	totalBytes := s.estimateMemoryBytes() + reservationStepBytes
+// ReserveMemory implements function.Snapshot.
+func (s *Snapshot) ReserveMemory(byteCount int) error {
+	if s.err == nil {
+		s.writeBytes += byteCount
+		s.reserveMemory()
+	}
+	return s.err
+}
+
+// RetainMemory replaces the reservation of the run by a reservation of byteCount that outlasts End, until release is called. The
+// run must have finished without an error of the snapshot.
+func (s *Snapshot) RetainMemory(byteCount int) (release func(), _ error) {
+	memory := &s.cache.runMemory
+	if byteCount > s.reservation.heldBytes && !s.extendReservation(byteCount) {
+		return nil, s.err
+	}
+	kept := memory.transfer(&s.reservation, byteCount)
+	return func() { memory.release(kept) }, nil
+}
+
+func (s *Snapshot) extendReservation(totalBytes int) bool {
 	if !s.cache.runMemory.tryExtend(&s.reservation, totalBytes) {
 		// A run becomes exempt only after BeginBlocking, which may wait for an admission that the other waiters hold.
 		s.runBlocking(func() { s.awaitMemory(totalBytes) })
@@ -147,14 +189,21 @@ func (s *Snapshot) extendReservation() bool {
 
 func (s *Snapshot) awaitMemory(totalBytes int) {
 	c := s.cache
-	startTime := c.host.Now()
-	c.runMemory.request(&s.reservation, totalBytes)
-	for s.reservation.isWaiting.Load() && c.host.Now() < s.deadline {
-		s.signal.Wait(max(0, s.deadline-c.host.Now()))
+	startTime, deadline := c.host.Now(), s.deadline
+	olderWaiterCount := c.runMemory.request(&s.reservation, totalBytes)
+	if s.options.ShedsLoad {
+		deadline = min(deadline, s.startTime+s.options.Timeout/2)
+		if olderWaiterCount >= maxOlderWaiterCount {
+			deadline = startTime
+		}
+	}
+	for s.reservation.isWaiting.Load() && c.host.Now() < deadline {
+		s.signal.Wait(max(0, deadline-c.host.Now()))
 	}
 	waitTime := c.host.Now() - startTime
 	if s.reservation.isWaiting.Load() {
-		s.err = function.NewError(errorcode.Overloaded, "the function waited %v for memory that other large runs are using", waitTime.Round(time.Millisecond))
+		s.err = function.NewError(errorcode.Overloaded, "the function waited %v, behind %d others, for memory that other large runs are using",
+			waitTime.Round(time.Millisecond), olderWaiterCount)
 	} else if s.options.IsQuery && s.deadline != host.Forever {
 		// A query that gets its turn just before its deadline would fail at its next storage read, and so would each query after it.
 		s.deadline += waitTime

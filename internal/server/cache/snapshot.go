@@ -49,6 +49,9 @@ type Options struct {
 	ReadsGaps bool
 	// Load, if set, lets a query fail with ErrNeedsLoad at a miss.
 	Load *Load
+	// ShedsLoad is for the mutation of a client, which can repeat it. The run waits for memory for at most half of Timeout, so that
+	// its commit has the other half, and not at all behind maxOlderWaiterCount runs.
+	ShedsLoad bool
 	// Blocker, if set, is told of each wait for storage.
 	Blocker Blocker
 	// IsStalled, if set, reports whether the frontier of a key has stopped advancing. The run then fails
@@ -112,6 +115,7 @@ type runState struct {
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
 	spanCount                         int
+	writeBytes                        int // the sum of the calls of ReserveMemory
 	reservedBytes                     int // the estimate of its memory up to which the run may continue
 	hasDiscardedFetched               bool
 }

@@ -94,3 +94,4 @@ func (s *directSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, vis
 func (s *directSnapshot) GetClock() *function.Clock { return &s.clock }
 
 func (*directSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+func (*directSnapshot) ReserveMemory(int) error                   { return nil }

@@ -30,6 +30,8 @@ type Snapshot interface {
 	GetClock() *Clock
 	// PrefetchRanges is Prefetch for the pairs with which a Scan of each span would start.
 	PrefetchRanges(spans []kv.Span, reverse bool, expectedCount int) error
+	// ReserveMemory adds byteCount to the memory of the run, for its writes. It may wait for other runs to end.
+	ReserveMemory(byteCount int) error
 }
 
 // Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous

@@ -49,7 +49,7 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	options := cache.Options{At: x.stamp, Timeout: x.getTimeout(), CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)}
 	x.blocker = timedBlocker{worker: worker, host: x.host}
 	if worker != nil {
-		options.Blocker, options.ReadsGaps = &x.blocker, true
+		options.Blocker, options.ReadsGaps, options.ShedsLoad = &x.blocker, true, true
 	}
 	snapshot.Begin(options)
 	if x.hasWrongAssumption && x.attempt != nil {
@@ -73,10 +73,13 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	if err != nil || len(x.members) == 0 {
 		return err
 	}
+	if err := x.retainMemory(attempt, snapshot); err != nil {
+		return err
+	}
 	if x.isConfirmation {
 		x.unconfirmedReads = slices.Clone(snapshot.GetReadSet())
 	}
-	x.attempt, x.commitStartTime = attempt, x.host.Now()
+	x.attempt, x.hasDroppedValues, x.commitStartTime = attempt, false, x.host.Now()
 	x.runTime = x.commitStartTime - startTime
 	x.computeTime = x.runTime - x.blocker.blockedTime
 	x.metrics.runSeconds.Observe(x.runTime.Seconds())

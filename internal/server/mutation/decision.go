@@ -77,6 +77,8 @@ type attemptFailure struct {
 	canQueue bool
 	// isConfirmation means that the attempt only had to confirm an error of its member; see refusal.go.
 	isConfirmation bool
+	// isInternal means that the only member is a call of Transact, which has no client to back off.
+	isInternal bool
 }
 
 // memberAction is what becomes of the members of a failed attempt.
@@ -149,6 +151,8 @@ func decideRetry(state retryState, failure attemptFailure) retryDecision {
 	locked, isLocked := errors.AsType[*kv.LockedError](failure.err)
 	decision.isOutcomeUnknown = decision.reason == retryUnknown
 	switch {
+	case failure.isInternal && errors.Is(failure.err, kv.ErrOverloaded):
+		return decision
 	case decision.reason == "":
 		return decideFinalError(state, failure.err)
 	case failure.isConfirmation: // a run at a fresh snapshot needs no validation, and so no reservation

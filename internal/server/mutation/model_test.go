@@ -97,6 +97,7 @@ type mapSnapshot map[string][]byte
 func (m mapSnapshot) Get(key []byte) ([]byte, error)            { return m[string(key)], nil }
 func (m mapSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return m.Get(key) }
 func (mapSnapshot) PrefetchRanges([]kv.Span, bool, int) error   { return nil }
+func (mapSnapshot) ReserveMemory(int) error                     { return nil }
 
 func (mapSnapshot) Prefetch([][]byte) error { return nil }
 

@@ -44,7 +44,7 @@ type runSummary struct {
 // canQueue reports whether the only member of x would not delay a group.
 func (x *transaction) canQueue() bool {
 	attempt := x.attempt
-	if x.members[0].isBatchingDisabled || x.computeTime > maxGroupRunTime || attempt == nil || !fitsInGroup(attempt) {
+	if x.members[0].isBatchingDisabled || x.computeTime > maxGroupRunTime || attempt == nil || !x.fitsInGroup(attempt) {
 		return false
 	}
 	frontier, overdue := x.cache.GetFrontier(), kv.SubtractDuration(attempt.Snapshot.Timestamp, keyWaitTimeout)
@@ -54,8 +54,8 @@ func (x *transaction) canQueue() bool {
 			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
 }
 
-func fitsInGroup(attempt *kv.Transaction) bool {
-	return len(attempt.Reads)+len(attempt.Writes) <= maxQueuedKeyCount && attempt.GetByteCount() <= maxQueuedBytes
+func (x *transaction) fitsInGroup(attempt *kv.Transaction) bool {
+	return !x.hasDroppedValues && len(attempt.Reads)+len(attempt.Writes) <= maxQueuedKeyCount && attempt.GetByteCount() <= maxQueuedBytes
 }
 
 // acquireKeysOrWait makes x the owner of the free keys that its attempt writes. If x is no group and a key that it needs

@@ -22,14 +22,17 @@ const (
 
 // retryAfter carries out what decideRetry returns for the error of an attempt. It blocks.
 func (x *transaction) retryAfter(err error) {
-	failure := attemptFailure{err: err, now: x.host.Now(), canQueue: x.canQueue(), isConfirmation: x.isConfirmation}
+	x.dropLargeValues()
+	x.releaseMemory()
+	_, isInternal := x.members[0].operation.(*transactCall)
+	failure := attemptFailure{err: err, now: x.host.Now(), canQueue: x.canQueue(), isConfirmation: x.isConfirmation, isInternal: isInternal}
 	decision := decideRetry(x.retryState, failure)
 	if !decision.keepsReservation || !x.hasExactReservation() {
 		x.releaseReservation()
 	}
 	x.retryState, x.isConfirmation = decision.state, false
 	x.members[0].observeFailure(failure)
-	if _, isInternal := x.members[0].operation.(*transactCall); decision.reason != "" && !isInternal {
+	if decision.reason != "" && !isInternal {
 		x.metrics.retries.WithLabelValues(decision.reason).Inc()
 	}
 	if decision.stalled != nil {

@@ -94,6 +94,9 @@ type transaction struct {
 	computeTime      time.Duration // runTime without the waits for storage, which the next run does not repeat
 	blocker          timedBlocker
 	commitStartTime  time.Duration
+	// See memory.go.
+	releaseReservedMemory func() // or nil
+	hasDroppedValues      bool   // of attempt, which is too large for a group
 }
 
 func (x *transaction) getTimeout() time.Duration {
@@ -169,6 +172,7 @@ func (x *transaction) receiveOutcome(result kv.CommitResult, err error) {
 
 // end requires that no member is left. It does not block.
 func (x *transaction) end() {
+	x.releaseMemory()
 	x.releaseReservation()
 	if x.turn != nil {
 		x.queues.endTurn(x.turn)

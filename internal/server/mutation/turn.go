@@ -54,7 +54,7 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 // all its waiters, and reports whether there is such an owner. A pause has then made the member's run look slow.
 func (x *transaction) joinQuickOwner(attempt *kv.Transaction) bool {
 	only := x.members[0]
-	if only.isBatchingDisabled || x.computeTime <= maxGroupRunTime || x.computeTime >= minSlowRunTime || !fitsInGroup(attempt) {
+	if only.isBatchingDisabled || x.computeTime <= maxGroupRunTime || x.computeTime >= minSlowRunTime || !x.fitsInGroup(attempt) {
 		return false
 	}
 	written := hashWrittenKeys(attempt)

@@ -26,6 +26,7 @@ func (s referenceSnapshot) GetClock() *function.Clock {
 }
 
 func (s referenceSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+func (s referenceSnapshot) ReserveMemory(int) error                   { return nil }
 
 func (s referenceSnapshot) Prefetch([][]byte) error { return nil }
 

@@ -155,6 +155,7 @@ func (f *fixture) Scan(span kv.Span, reverse bool, _ int, visit func(key, value 
 }
 
 func (f *fixture) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+func (f *fixture) ReserveMemory(int) error                   { return nil }
 
 func (f *fixture) Prefetch(keys [][]byte) error {
 	f.prefetchSizes = append(f.prefetchSizes, len(keys))

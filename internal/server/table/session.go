@@ -34,6 +34,9 @@ const (
 	MaxResultBytes = value.MaxJSONBytes
 )
 
+// minReservationBytes spares most writes a call of Snapshot.ReserveMemory.
+const minReservationBytes = 64 << 10
+
 // Session is the database as one run of a function sees it. It is not safe for concurrent use.
 //
 // A method returns either a *function.Error, which is deterministic, changes nothing and may be
@@ -47,8 +50,10 @@ type Session struct {
 	claimsRead []string
 	ids        IDSequence
 	usage      usage
-	lastRow    patch.RowID
-	deltaID    aggregate.DeltaID // zero until the first write to an aggregate index
+	// reservedBytes is the sum of the calls of Snapshot.ReserveMemory.
+	reservedBytes int
+	lastRow       patch.RowID
+	deltaID       aggregate.DeltaID // zero until the first write to an aggregate index
 
 	hasRanking    bool           // the session has scanned an index.Ranker
 	rankedChanges []rankedChange // since hasRanking was set
@@ -209,6 +214,19 @@ func (s *Session) checkWritable() error {
 	return s.err
 }
 
+// ReserveMemory raises the memory of the run for writes to at least totalBytes. An error voids the run.
+func (s *Session) ReserveMemory(totalBytes int) error {
+	addedBytes := totalBytes - s.reservedBytes
+	if addedBytes < minReservationBytes {
+		return nil
+	}
+	s.reservedBytes = totalBytes
+	if err := s.call.Snapshot.ReserveMemory(addedBytes); err != nil {
+		return s.Abort(err)
+	}
+	return nil
+}
+
 // write buffers all the pairs of one row, or none. It retains them.
 func (s *Session) write(pairs ...kv.Pair) error {
 	if s.writes == nil {
@@ -223,6 +241,9 @@ func (s *Session) write(pairs ...kv.Pair) error {
 	if writeCount > MaxWriteCount || writeBytes > MaxWriteBytes {
 		return function.NewLimitError("the mutation wrote %d rows and %d bytes; the limits are %d rows and %d bytes",
 			writeCount, writeBytes, MaxWriteCount, MaxWriteBytes)
+	}
+	if err := s.ReserveMemory(kv.EstimateCommitMemory(writeBytes, s.writes.Len()+len(pairs))); err != nil {
+		return err
 	}
 	s.usage.writeCount, s.usage.writeBytes = writeCount, writeBytes
 	for _, pair := range pairs {

@@ -41,6 +41,8 @@ type memorySnapshot struct {
 	delay          time.Duration
 	err            error
 	clock          function.Clock
+	reservedBytes  int
+	memoryErr      error // of ReserveMemory
 }
 
 func (s *memorySnapshot) GetClock() *function.Clock { return &s.clock }
@@ -67,6 +69,11 @@ func (s *memorySnapshot) Get(key []byte) ([]byte, error) {
 func (s *memorySnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
 
 func (s *memorySnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+
+func (s *memorySnapshot) ReserveMemory(byteCount int) error {
+	s.reservedBytes += byteCount
+	return s.memoryErr
+}
 
 func (s *memorySnapshot) Prefetch(keys [][]byte) error { return s.fetch(keys...) }
 

@@ -310,3 +310,9 @@ func (s *waitingSnapshot) PrefetchRanges(spans []kv.Span, reverse bool, expected
 	defer s.vm.EndWait()
 	return s.inner.PrefetchRanges(spans, reverse, expectedCount)
 }
+
+func (s *waitingSnapshot) ReserveMemory(byteCount int) error {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.ReserveMemory(byteCount)
+}

@@ -83,7 +83,7 @@ func (i *instance) newEnqueuer(kind operationKind) quickjs.HostFunction {
 		q.operations = append(q.operations, pending)
 		q.hasWrite = q.hasWrite || kind != operationGet
 		if len(q.operations) < maxQueuedCount && q.sizeBytes < maxQueuedBytes {
-			return pending.promise, nil
+			return pending.promise, i.session.ReserveMemory(q.sizeBytes)
 		}
 		return pending.promise.Retain(), i.flushOperations()
 	}

@@ -77,6 +77,7 @@ type event struct {
 	peer        *peer.Peer
 	raftMessage *wire.RaftMessage
 	call        func()
+	byteCount   int // of message, as counted in Table.backlogByteCount
 }
 
 func newActor(table *Table, regionID uint64) *actor {
@@ -85,6 +86,7 @@ func newActor(table *Table, regionID uint64) *actor {
 	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
 		a.handlerStepCount.Add(1)
 		defer a.handlerStepCount.Add(1)
+		defer table.releaseBacklog(events)
 		if err := a.processBatch(events); err != nil {
 			table.Fail(err)
 		}
@@ -316,6 +318,7 @@ func (a *actor) Apply(entry *raftpb.Entry) {
 	if a.leader != nil {
 		a.leader.closed.Confirm(own.timestamp)
 	}
+	a.trimGrownHistory()
 	a.markActive()
 }
 

@@ -109,6 +109,8 @@ type Tuning struct {
 	// eighth as many bytes of intents.
 	HistoryRetention time.Duration
 	MaxHistoryBytes  int
+	// MaxTransactionMemoryBytes is the limit of txn.Memory.
+	MaxTransactionMemoryBytes int
 	// TransactionRetention is the greatest age of a transaction's snapshot at its commit.
 	TransactionRetention time.Duration
 	// VersionRetention is how long overwritten and deleted versions stay readable.
@@ -122,6 +124,16 @@ type Tuning struct {
 	// good, so only `readset dev` sets it, whose machine is often suspended. See journal/oracle-clock.md.
 	FollowsClockSteps bool
 	Placement         placement.Options
+}
+
+const defaultMaxHistoryBytes = 128 << 20
+
+// FitToMemory sets the limits that depend on spareBytes, the memory of the node beside its block cache.
+func (t *Tuning) FitToMemory(spareBytes int) {
+	// A node also follows about two transactions for each that it leads, and has up to four copies of each: as a message, in the
+	// Raft log, in a buffer of the write-ahead log and in a batch of the engine.
+	t.MaxTransactionMemoryBytes = spareBytes / 32
+	t.MaxHistoryBytes = min(defaultMaxHistoryBytes, spareBytes/8)
 }
 
 // WithDefaults replaces the zero values.
@@ -144,7 +156,8 @@ func (t Tuning) WithDefaults() Tuning {
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
 	t.Placement.MinResumedBytes = uint64(t.SnapshotPieceBytes)
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
-	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)
+	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, defaultMaxHistoryBytes)
+	t.MaxTransactionMemoryBytes = cmp.Or(t.MaxTransactionMemoryBytes, 256<<20)
 	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)
 	t.VersionRetention = cmp.Or(t.VersionRetention, 5*time.Minute)
 	t.RequestRetention = cmp.Or(t.RequestRetention, 24*time.Hour)

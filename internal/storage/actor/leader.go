@@ -79,7 +79,7 @@ func (a *actor) StartLeading() {
 	})
 	a.leader, a.isStatusChanged = l, true
 	l.transactions = txn.NewManager(txn.Config{
-		Leader: l, State: r.State, Term: r.Term, Metrics: &t.Metrics.Transactions,
+		Leader: l, State: r.State, Term: r.Term, Metrics: &t.Metrics.Transactions, Memory: t.transactionMemory,
 		Retention: t.Tuning.TransactionRetention, RequestRetention: t.Tuning.RequestRetention,
 	})
 	l.resumeMerge()

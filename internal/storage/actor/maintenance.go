@@ -16,6 +16,8 @@ const (
 	idleMaintenanceInterval = 5 * time.Second
 	// maxRegionHistoryBytes lets the history hold the largest transaction.
 	maxRegionHistoryBytes = 2 * kv.MaxTransactionBytes
+	// maxUncountedHistoryBytes is how far the history may grow between two calls of trimHistory.
+	maxUncountedHistoryBytes = 2 << 20
 	// With minMiddleKeyBucketCount buckets, one of them starts near the middle of the region.
 	minMiddleKeyBucketCount = 8
 	// minHoldAge is the age from which a lock is reported. Short ones are normal.
@@ -79,6 +81,13 @@ func (a *actor) tickMaintenance() {
 	}
 	if isActive || m.historyByteCount > 0 || !state.Load.IsIdle() || m.sweep != nil {
 		a.markActive()
+	}
+}
+
+// trimGrownHistory follows each entry. Large commits would otherwise exceed Tuning.MaxHistoryBytes by the writes of a maintenanceInterval.
+func (a *actor) trimGrownHistory() {
+	if a.regionID != wire.SystemRegionID && a.replica.State.History.GetByteCount() > a.maintenance.historyByteCount+maxUncountedHistoryBytes {
+		a.trimHistory()
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/snapshot"
 	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/storage/txn"
 )
 
 const (
@@ -36,14 +37,16 @@ const (
 // Table holds the actor of every region that the store has had a replica of. It is safe for concurrent use.
 type Table struct {
 	*Environment
-	snapshotLimits snapshot.Limits
-	elections      electionLimiter
+	snapshotLimits    snapshot.Limits
+	transactionMemory *txn.Memory
+	elections         electionLimiter
 	// electionRefill adds tokens from the pool of the regions, so a store with a backlog skips ticks and starts fewer elections.
 	electionRefill *batch.Mailbox[struct{}]
 	// The store runs one sweep and one measurement at a time.
 	isSweeping, isMeasuring atomic.Bool
 	placementRegionBytes    atomic.Uint64
 	historyByteCount        atomic.Int64
+	backlogByteCount        atomic.Int64 // see backlog.go
 	// maxRequestMillis is about the latest time of a request that any region of the store has recorded: the clients' clock.
 	maxRequestMillis  atomic.Uint64
 	isClosed          atomic.Bool
@@ -66,6 +69,7 @@ type Table struct {
 func NewTable(environment *Environment) *Table {
 	t := &Table{Environment: environment, byRegionID: map[uint64]*actor{}, absorbers: map[uint64]*actor{}, spans: map[uint64]kv.Span{}, timers: map[int64][]*actor{}}
 	t.snapshotLimits = snapshot.Limits{ChunkBytes: t.Tuning.SnapshotChunkBytes, BytesPerSecond: t.Tuning.SnapshotBytesPerSecond, PieceBytes: t.Tuning.SnapshotPieceBytes}
+	t.transactionMemory = txn.NewMemory(t.Tuning.MaxTransactionMemoryBytes)
 	t.lastTick = getTick(t.Host.Now())
 	t.elections.addTokens(electionBurst)
 	t.electionRefill = batch.NewMailbox(t.Pool, func([]struct{}) { t.elections.addTokens(electionsPerTick) })
@@ -150,7 +154,7 @@ func (t *Table) ReceiveRequest(regionID uint64, to wire.Requester, message *wire
 		a = cmp.Or(t.findAbsorber(regionID), a)
 	}
 	if a != nil {
-		a.mailbox.PostUnlessFull(event{to: to, message: message}, maxMailboxLength)
+		a.postRequest(to, message)
 	} else {
 		t.replyNotLeader(to, message, regionID, "")
 	}

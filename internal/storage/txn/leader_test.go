@@ -32,6 +32,7 @@ type testLeader struct {
 	*Manager
 	t             *testing.T
 	disk          *disk.Disk
+	memory        *Memory
 	now, wakeTime time.Duration
 	newest        kv.Timestamp
 	hasQuorum     bool
@@ -71,7 +72,7 @@ func newLeader(t *testing.T, regionID, term uint64, log []*format.Command) *test
 	for _, command := range log {
 		state.ApplyCommand(command)
 	}
-	l := &testLeader{t: t, disk: d, newest: testSnapshot, hasQuorum: true, log: slices.Clone(log)}
+	l := &testLeader{t: t, disk: d, memory: NewMemory(256 << 20), newest: testSnapshot, hasQuorum: true, log: slices.Clone(log)}
 	l.startTerm(state, term)
 	return l
 }
@@ -82,7 +83,7 @@ func newLeftLeader(t *testing.T) *testLeader { return newLeader(t, leftRegionID,
 func (l *testLeader) startTerm(state *region.State, term uint64) {
 	observer, counter := prometheus.ObserverFunc(func(float64) {}), prometheus.NewCounter(prometheus.CounterOpts{Name: "test"})
 	l.proposals, l.grants, l.scans, l.wakeTime = nil, nil, nil, host.Forever
-	l.Manager = NewManager(Config{Leader: l, State: state, Term: term, Retention: testRetention, Metrics: &Metrics{
+	l.Manager = NewManager(Config{Leader: l, State: state, Term: term, Retention: testRetention, Memory: l.memory, Metrics: &Metrics{
 		CommitCount: counter, RecoveryCount: counter, RefusalCount: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "test"}, []string{"code"}),
 		LockSeconds: observer, TimestampSeconds: observer, ReplicateSeconds: observer, ResolveSeconds: observer,
 	}})

@@ -71,6 +71,7 @@ type Config struct {
 	State   *region.State
 	Term    uint64
 	Metrics *Metrics
+	Memory  *Memory // of the node
 	// Retention is the greatest age of a transaction's snapshot.
 	Retention time.Duration
 	// RequestRetention is the greatest age of a request that may still run.
@@ -122,7 +123,8 @@ type transaction struct {
 	request    *wire.Prepare
 	requesters []wire.Requester // await the end of the phases before phasePrepared
 	parts      []*lock          // nil for those that have not arrived
-	byteCount  int              // of those that have
+	// The sizes of the arrivedCount parts that have, and the charge in Config.Memory.
+	arrivedCount, byteCount, itemCount, reservedBytes int
 	// lockedCount parts are held. loggedCount have been proposed in this phase, and appliedCount applied.
 	lockedCount, loggedCount, appliedCount int
 	isWaiting                              bool // for a lock, a split or a scan
@@ -155,7 +157,9 @@ func NewManager(config Config) *Manager {
 			held := newLock(t, part.Prepare, part.Reads)
 			m.locks.put(held, true)
 			t.parts = append(t.parts, held)
+			t.countPart(held, held.getByteCount())
 		}
+		m.Memory.reserve(t, t.estimateMemoryBytes()) // a prepare that is durable cannot be refused
 		m.byID[t.id] = t
 		m.addTransaction(t, 0)
 		if state := m.State.FindTransaction(t.id); state.State == wire.TransactionState_COMMITTED { // some of its parts
@@ -200,6 +204,7 @@ func (m *Manager) endTransaction(t *transaction) {
 	for _, part := range t.parts {
 		m.releaseLock(part)
 	}
+	m.Memory.release(t)
 	last := m.transactions[len(m.transactions)-1]
 	m.transactions[t.index], last.index = last, t.index
 	m.transactions[len(m.transactions)-1], m.transactions, t.phase = nil, m.transactions[:len(m.transactions)-1], phaseEnded

@@ -55,7 +55,8 @@ func (m *Manager) ReceivePrepare(to wire.Requester, prepare *wire.Prepare) {
 func (m *Manager) addPart(t *transaction, prepare *wire.Prepare) {
 	part := newLock(t, format.NewPrepare(prepare), prepare.Reads)
 	part.absentKeys, t.parts[prepare.PartIndex] = prepare.AbsentKeys, part
-	switch t.byteCount += part.getByteCount(); {
+	t.countPart(part, part.getByteCount())
+	switch {
 	case t.byteCount > kv.MaxTransactionBytes+maxSpanGrowthBytes:
 		m.refuse(t, wire.NewFailure(wire.Failure_INVALID, "a transaction has over %d bytes in region %d, and the limit is %d", t.byteCount, m.State.Region.Id, kv.MaxTransactionBytes))
 	case !part.absentKeys.IsValid(part.isWrittenKey): // only the lock of its write keeps a key absent
@@ -212,6 +213,8 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 		m.refuse(t, m.newOverloadedFailure())
 	case mustDie:
 		m.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "an older transaction has conflicting locks in region %d", regionID))
+	case !m.Memory.reserve(t, t.estimateMemoryBytes()):
+		m.refuse(t, m.Memory.newFailure(regionID))
 	case holder != nil:
 		m.locks.put(part, false)
 		holder.waiters = append(holder.waiters, m.startWait(t))

@@ -38,6 +38,11 @@ func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
 	}
 	t.parts = append(t.parts, claim)
 	t.addRequester(to)
+	t.countPart(claim, len(reserve.Reads)+len(reserve.WrittenKeys))
+	if !m.Memory.reserve(t, t.estimateMemoryBytes()) {
+		m.refuse(t, m.Memory.newFailure(m.State.Region.Id))
+		return
+	}
 	m.locks.put(claim, false)
 	m.tryReserve(claim, reserve)
 }

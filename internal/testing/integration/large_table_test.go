@@ -3,16 +3,22 @@
 package integration
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,7 +44,7 @@ const (
 			notes: defineTable({ id: v.number(), shard: v.number(), text: v.string() }).primaryKey(["id"]).index("by_shard", ["shard"])%s,
 		});`
 	notesModule = `
-		import { query, mutation, v } from "readset/server";
+		import { action, query, mutation, v } from "readset/server";
 		export const put = mutation({ args: { id: v.number(), texts: v.array(v.string()) }, handler: async ({ db }, { id, texts }) => {
 			for (const text of texts) await db.delete("notes", id), await db.insert("notes", { id, shard: id++ %% 1000, text });
 		}});
@@ -55,6 +61,11 @@ const (
 			return [await notes.withAggregateIndex("per_shard").count(), (await notes.withIndex("by_shard_text", select).collect()).length - rows.length,
 				await notes.withAggregateIndex("per_shard", select).sum("id") - rows.reduce((sum, row) => sum + row.id, 0)];
 		}});
+		export const rewrite = mutation({ args: { id: v.number() }, handler: async ({ db }, { id }) => {
+			await Promise.all((await readPage(db, id, 5000)).map((note) => db.patch("notes", note.id, { text: note.text.slice(1) + note.text[0] })));
+		}});
+		export const download = query({ args: { id: v.number() }, handler: ({ db }, { id }) => readPage(db, id, 5000) });
+		export const report = action({ args: { id: v.number() }, handler: (ctx, { id }) => "x".repeat(12 << 20) + id });
 		export const getVersion = query(() => %d);`
 	notesBatchSize = 500
 )
@@ -75,7 +86,7 @@ func startNotesCluster(t *testing.T, options localcluster.Options, rowCount, tex
 	var loaders errgroup.Group
 	loaders.SetLimit(4)
 	for id := 0; id < rowCount; id += notesBatchSize {
-		loaders.Go(func() error { return c.putNotes(t.Context(), c.connection, id, notesBatchSize) })
+		loaders.Go(func() error { return c.putNotes(t.Context(), id, notesBatchSize) })
 	}
 	require.NoError(t, loaders.Wait())
 	return c
@@ -98,17 +109,19 @@ func (c *notesCluster) deployNotes(addedIndexes string, version int) (string, er
 	return runCommand(c.t, "deploy", "--app", directory, "--url", c.GetURLs()[0])
 }
 
-func (c *notesCluster) putNotes(ctx context.Context, connection *client.Client, id, count int) error {
+func (c *notesCluster) putNotes(ctx context.Context, id, count int) error {
 	texts, random := make([]string, count), make([]byte, c.textBytes*3/4)
 	for index := range texts {
 		_, _ = rand.Read(random)
 		texts[index] = base64.StdEncoding.EncodeToString(random)
 	}
-	_, err := connection.Mutate(ctx, "notes:put", map[string]any{"id": id, "texts": texts})
+	_, err := c.connection.Mutate(ctx, "notes:put", map[string]any{"id": id, "texts": texts})
 	return err
 }
 
-func (c *notesCluster) drawID() map[string]int { return map[string]int{"id": mathrand.IntN(c.rowCount)} }
+func (c *notesCluster) drawID() map[string]int {
+	return map[string]int{"id": mathrand.IntN(c.rowCount)}
+}
 
 func readPeakMebibytes(t *testing.T, node *localcluster.Node) int {
 	process, err := procfs.NewProc(node.PID)
@@ -137,11 +150,11 @@ func TestMemoryBudget(t *testing.T) {
 		scanCount atomic.Int64
 	)
 	for workerIndex := range 16 {
-		connection := c.connect() // the subscriptions fill the memory limit of c.connection, which then refuses mutations
+		connection := c.connect()
 		load.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
 				if workerIndex%2 == 0 {
-					err = c.putNotes(t.Context(), connection, mathrand.IntN(c.rowCount), 1)
+					err = c.putNotes(t.Context(), mathrand.IntN(c.rowCount), 1)
 				} else if _, err = connection.Query(t.Context(), "notes:scan", c.drawID()); err == nil {
 					scanCount.Add(1)
 				}
@@ -159,6 +172,60 @@ func TestMemoryBudget(t *testing.T) {
 	require.NoError(t, backupErr)
 	require.GreaterOrEqual(t, scanCount.Load(), int64(c.rowCount/5000))
 	c.checkPeaks("backup")
+	c.runLargeCallsBesideBulkJobs()
+	c.checkPeaks("large calls")
+}
+
+// runLargeCallsBesideBulkJobs sends mutations, queries and actions of 10 MB each, to clients that read their replies late, during an
+// index build, an export and a backup.
+func (c *notesCluster) runLargeCallsBesideBulkJobs() {
+	var (
+		calls, jobs   errgroup.Group
+		isDone        atomic.Bool
+		mutex         sync.Mutex
+		outcomeCounts = map[string]int{}
+	)
+	for call, callerCount := range map[[2]string]int{{"mutation", "rewrite"}: 64, {"query", "download"}: 16, {"action", "report"}: 16} {
+		for range callerCount {
+			calls.Go(func() error {
+				for ; !isDone.Load(); time.Sleep(2 * time.Second) {
+					body := fmt.Sprintf(`{"function":"notes:%s","args":{"id":%d}}`, call[1], mathrand.IntN(c.rowCount-5000))
+					response, err := http.Post(c.GetURLs()[0]+"/v1/"+call[0], "application/json", strings.NewReader(body))
+					if err != nil {
+						return err
+					}
+					time.Sleep(2 * time.Second)
+					var reply struct{ Error struct{ Code string } }
+					if err := errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()); err != nil {
+						return err
+					}
+					mutex.Lock()
+					outcomeCounts[call[0]+" "+cmp.Or(reply.Error.Code, "ok")]++
+					mutex.Unlock()
+				}
+				return nil
+			})
+		}
+	}
+	startJob := func(name string, run func() (string, error)) {
+		jobs.Go(func() error {
+			_, err := run()
+			c.t.Logf("%s %s has ended: %v", time.Now().Format(time.TimeOnly), name, err)
+			return err
+		})
+	}
+	startJob("index build", func() (string, error) { return c.deployNotes(`.index("by_shard_id", ["shard", "id"])`, 2) })
+	startJob("export", func() (string, error) {
+		return runCommand(c.t, "export", "--table", "notes", "--output", filepath.Join(c.t.TempDir(), "notes.jsonl"), "--url", c.GetURLs()[0])
+	})
+	startJob("backup", func() (string, error) { return c.runAdminCommand("backup", filepath.Join(c.t.TempDir(), "backup")) })
+	jobErr := jobs.Wait()
+	isDone.Store(true)
+	assert.NoError(c.t, errors.Join(jobErr, calls.Wait()))
+	c.t.Logf("outcomes: %v", outcomeCounts)
+	assert.Positive(c.t, outcomeCounts["mutation overloaded"])
+	_, err := c.connect().Mutate(c.t.Context(), "notes:rewrite", map[string]int{"id": 0})
+	assert.NoError(c.t, err, "a large mutation after the load")
 }
 
 func (c *notesCluster) checkPeaks(phase string) {

@@ -66,6 +66,7 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	}
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
+	tuning.FitToMemory(int(s.memory.total - s.memory.cache))
 	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 || tuning.Placement.MergeDelay < 0 {
 		return errors.New("--version-retention, --request-retention, --repair-delay and --merge-delay must not be negative")
 	}

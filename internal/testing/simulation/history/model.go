@@ -128,6 +128,7 @@ func (s *modelSnapshot) Scan(span kv.Span, isReverse bool, _ int, visit func(key
 }
 
 func (*modelSnapshot) PrefetchRanges([]kv.Span, bool, int) error { return nil }
+func (*modelSnapshot) ReserveMemory(int) error                   { return nil }
 
 func (*modelSnapshot) Prefetch([][]byte) error { return nil }
 

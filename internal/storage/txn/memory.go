@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// maxSmallBytes separates the two pools of a Memory, so that large transactions get no small transaction refused.
+	maxSmallBytes = 64 << 10
+	// lockedItemBytes is the memory of a written key or a read span in the lock table.
+	lockedItemBytes = 96
+)
+
+// Memory bounds the bytes of the transactions and reservations that the leaders of one node have in progress. It is safe for concurrent use.
+//
+// A transaction is admitted while the others of its pool hold less than the limit. Its own size does not matter, so smaller
+// transactions cannot starve it, and a pool holds at most the limit and one transaction. See journal/memory-of-writes.md.
+type Memory struct {
+	limitBytes int
+	smallBytes atomic.Int64
+
+	mutex      sync.Mutex
+	largeBytes int
+	// largeByPriority keeps the participants of one transaction on this node from refusing each other.
+	largeByPriority map[kv.Priority]int
+}
+
+// NewMemory returns a Memory whose two pools have limitBytes each.
+func NewMemory(limitBytes int) *Memory {
+	return &Memory{limitBytes: limitBytes, largeByPriority: map[kv.Priority]int{}}
+}
+
+// reserve raises the charge of t to totalBytes, and reports whether t is admitted. The charge lasts until release in either case.
+func (m *Memory) reserve(t *transaction, totalBytes int) bool {
+	previousBytes := t.reservedBytes
+	if totalBytes <= previousBytes {
+		return true
+	}
+	t.reservedBytes = totalBytes
+	if totalBytes <= maxSmallBytes {
+		return int(m.smallBytes.Add(int64(totalBytes-previousBytes)))-totalBytes < m.limitBytes
+	}
+	if previousBytes <= maxSmallBytes {
+		m.smallBytes.Add(int64(-previousBytes))
+		previousBytes = 0
+	}
+	return m.addLargeBytes(t.priority, totalBytes-previousBytes) < m.limitBytes
+}
+
+func (m *Memory) release(t *transaction) {
+	if t.reservedBytes <= maxSmallBytes {
+		m.smallBytes.Add(int64(-t.reservedBytes))
+	} else {
+		m.addLargeBytes(t.priority, -t.reservedBytes)
+	}
+	t.reservedBytes = 0
+}
+
+// addLargeBytes returns the bytes of the large transactions with other priorities.
+func (m *Memory) addLargeBytes(priority kv.Priority, byteCount int) (otherBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.largeBytes += byteCount
+	m.largeByPriority[priority] += byteCount
+	ownBytes := m.largeByPriority[priority]
+	if ownBytes == 0 {
+		delete(m.largeByPriority, priority)
+	}
+	return m.largeBytes - ownBytes
+}
+
+func (m *Memory) newFailure(regionID uint64) *wire.Failure {
+	return wire.NewFailure(wire.Failure_OVERLOADED, "the node that leads region %d has its limit of %s of transactions in progress",
+		regionID, humanize.IBytes(uint64(m.limitBytes)))
+}
+
+// countPart adds a part that has arrived, whose getByteCount is byteCount, to the sizes of t.
+func (t *transaction) countPart(part *lock, byteCount int) {
+	t.byteCount += byteCount
+	t.itemCount += len(part.writes) + len(part.reads)
+	t.arrivedCount++
+}
+
+// estimateMemoryBytes assumes that the parts which have not arrived are like those that have. A refusal thus comes at the first part,
+// and not after many transactions have each received half of theirs.
+func (t *transaction) estimateMemoryBytes() int {
+	arrivedBytes := t.byteCount + lockedItemBytes*t.itemCount
+	return max(arrivedBytes, min(arrivedBytes/t.arrivedCount*len(t.parts), kv.MaxTransactionBytes))
+}

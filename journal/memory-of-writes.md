@@ -1,0 +1,86 @@
+# The memory of writes, and what else grows with input
+
+## Problem
+
+No budget counted the writes of a mutation, in either tier ([how it showed](bugs/writes-exceed-memory.md)). The rule since: whatever grows with a caller's input is reserved in bytes before it is allocated.
+
+## Servers
+
+Writes join the [reservation of their run](memory-budget.md#runs), which now lasts until the outcome of the commit. The estimate is three times their bytes, and 192 bytes for each key. A run calls for it once in 64 KiB, so an ordinary mutation takes no lock.
+
+| Question | Choice | Why not the other; none of these was built |
+|---|---|---|
+| A pool of its own? | One pool for reads and writes | Each of two pools has an exempt run, and the two could wait for each other |
+| Hold the memory between attempts? | No; a failed attempt keeps only its keys | It may wait for a transaction that needs this memory |
+| How long does a mutation wait? | Half of its timeout, and not at all behind 16 others | One that gets its memory just before its deadline ends with `outcome_unknown`, and each waiter holds an admission permit |
+
+## Storage
+
+A cluster has many servers, so each node has a limit too: a 32nd of its budget without the cache, for the transactions that it leads. The first part reserves the estimated whole.
+
+- The leader refuses and does not wait, since a transaction that holds memory on one node would wait on another. The server's own transactions back off and retry.
+- The check follows the lookup of request records, so a request that has committed is never told that it did not. It is the existing refusal of a full region, and adds no transition to the protocol.
+- A transaction is admitted while the *others* hold less than the limit. If its own size counted, a stream of small transactions would starve the largest.
+- Participants on one node count as one transaction, or each would refuse the other.
+
+## Every allocation that grows with input
+
+From a reading of both tiers. "New" marks what this change has bounded.
+
+| Server | Bound |
+|---|---|
+| Request bodies, arguments, results of subscriptions, unsent output | [Memory of clients](client-memory.md) |
+| Replies of actions and routes | The same. New |
+| Large headers; bodies of imports and deploys | An eighth of that each. New for a compressed body, which reserved its compressed size |
+| Rows that a run reads | Memory of runs |
+| Writes, index entries, scheduled jobs, the read set and the reply of a transaction, until its outcome | The same. New |
+| TypeScript operations that are queued, up to 16 MiB a run | The same. New |
+| Values of `in`, components of keys and fields of a row, as copied from a VM | Their limits, checked during the copy. New |
+| TypeScript heaps; responses of `fetch` and their decoders | Memory of heaps; memory of actions. The shares of the latter now apply to growth |
+| Cached rows; the feed's log; shared subqueries; change streams | `--cache-size`; 64 MiB; 64 MiB; 16 streams of 16 MiB |
+
+| Storage node | Bound |
+|---|---|
+| Prepares and reservations in mailboxes | Four times the limit of transactions, and eight times for small messages. New |
+| Transactions and reservations at a leader, with their locks | The limit of transactions, once for those up to 64 KiB and once for the others. New |
+| Recent commits | 128 MiB, or an eighth of the budget without the cache. New: enforced after each 2 MiB |
+| The Raft log in memory | A checkpoint after 64 MiB |
+
+These have a limit, but no budget counts their sum:
+
+| Allocation | Limit |
+|---|---|
+| The first 512 KiB of a run, and a commit that needs under 128 KiB | The admission window |
+| One value on its way out of a VM, such as a result before the gateway charges it | 64 MiB for JSON, and the VM's heap for a string |
+| What a Go function allocates itself | None |
+| Prepares and appends at a follower | The limits of its leaders, and 8 MiB in flight for each region. The divisor of 32 assumes that leaders are balanced |
+| Frames that wait for a slow peer, such as replies to reads | 64 MiB for each connection, and 128 MiB of appends for each peer |
+| Reads that wait in a region | 16,384 |
+
+## Measurements
+
+Peak resident MiB with `--memory 1GiB`, on three cores of a machine at a load of about 100. One run each; the figures before are the tester's, on four cores.
+
+| Load | Before | After |
+|---|---|---|
+| 128 mutations of 10 MB, one server | 3,407 to 3,724 | 580 |
+| The same through four servers; the largest storage node | 1,456 to 2,433; 11 to 16 commits | 865; 38 commits |
+
+After the change, every call of those runs committed or got `overloaded`.
+
+`TestMemoryBudget` now ends with 64 callers of mutations, 16 of queries and 16 of actions, of 10 to 12 MB each. They read their replies late, and run beside an index build, an export and a backup, with full caches.
+A process's peak is what a hard limit would have had to allow, apart from the kernel's buffers; the runs had no such limit.
+
+| Build | Three stores | Server | Large mutations committed, of those sent in about 50 s |
+|---|---|---|---|
+| No cgo, with a margin of a tenth | 911, 910, 1,004 | 965 | 3 of 598 |
+| No cgo | 862, 962, 968 | 914 | 3 of 699 |
+| cgo | 888, 898, 897 | 980 | 1 of 629 |
+
+The other mutations got `overloaded`, and all bulk jobs succeeded.
+
+## Cost
+
+- A refused mutation has wasted the part of its run before the refusal. Callers that retried every half second got 4,876 refusals for 71 commits.
+- Under that combined load, few large calls succeed, since runs that each hold a part of their memory leave only the exempt run to proceed. Queries wait without a limit on their number, so they get most of the turns.
+- A large transaction in doubt keeps its memory, and so can get other large transactions of its node refused.
