@@ -60,7 +60,7 @@ func (s *Service) foldBacklog(tableName string) {
 		return
 	}
 	if target, err := current.FindTable(tableName); err == nil {
-		s.Folder.FoldBacklog(target, at.CatalogVersion)
+		s.Folder.FoldBacklog(target.ListMaintainedIndexes(), at.CatalogVersion)
 	}
 }
 

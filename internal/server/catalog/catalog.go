@@ -49,7 +49,7 @@ type Config struct {
 	// CheckServing, if set, returns an error while this server could not take over the callers of another Go version.
 	CheckServing func() error
 	// FoldBacklog, if set, is fold.Folder.FoldBacklog.
-	FoldBacklog func(table *schema.Table, catalogVersion uint64)
+	FoldBacklog func(indexes []*schema.Index, catalogVersion uint64)
 	// BindSystemFunctions, if set, returns the server's own functions for a schema. Their names start
 	// with an underscore.
 	BindSystemFunctions func(*schema.Schema) map[string]function.Function

@@ -141,9 +141,6 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 	)
 	allowedCount.Store(max(1, progress.RowCount/backfillRowCount))
 	processBatch := func(part *storedPart) (canContinue bool) {
-		if s.FoldBacklog != nil && s.release != nil {
-			s.FoldBacklog(changed, s.current.version)
-		}
 		defer s.Transactor.Throttle.Acquire()()
 		if time.Now().After(deadline) || allowedCount.Add(-1) < 0 {
 			return false
@@ -177,6 +174,9 @@ func (s *backfillStep) processParts(changed *schema.Table) (failure error) {
 				for part := &parts[partIndex]; part.Start != nil; {
 					if !processBatch(part) {
 						return
+					}
+					if s.FoldBacklog != nil && s.release != nil { // after the batch, so that it cannot use up a step
+						s.FoldBacklog(changed.Change.NewIndexes, s.current.version)
 					}
 				}
 			}

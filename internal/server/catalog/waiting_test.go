@@ -203,7 +203,7 @@ func TestExpiredAnnouncementsAreDeleted(t *testing.T) {
 // An old server ends the enforcement after takeoverDelay, so a new server that waited as long for the previous owner would never finish.
 func TestLastCheckOfAnUpgradeDoesNotWaitForItsPreviousOwner(t *testing.T) {
 	runWithVirtualClock(t, func(c *cluster) {
-		require.NoError(c, putStatus(c.mustDeployApp(newItemApp[typedItem[status]]("1", "id"), false), "open"))
+		c.mustDeployApp(newItemApp[typedItem[status]]("1", "id"), false)
 		next := newItemApp[typedItem[status]]("2", "id")
 		c.interruptUpgrade(next, 2)
 		startTime := time.Now()

@@ -9,13 +9,17 @@ import (
 	"github.com/readset/readset/internal/server/schema"
 )
 
-// FoldBacklog returns once each aggregate index of table has no more deltas than one transaction folds. A bulk job calls it before
-// each batch, since its batches run in parallel and would outpace the folds. It folds the deltas itself, and gives up after
-// storageTimeout or at an error, which the batch then meets too. table is from catalogVersion.
-func (f *Folder) FoldBacklog(table *schema.Table, catalogVersion uint64) {
+// FoldBacklog returns once each aggregate among indexes has no more deltas than one transaction folds. A bulk job calls it between
+// its batches, since they run in parallel and would outpace the folds. It folds the deltas itself, and gives up after
+// storageTimeout or at an error, which the next batch then meets too. indexes are from catalogVersion.
+func (f *Folder) FoldBacklog(indexes []*schema.Index, catalogVersion uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
 	defer cancel()
-	for _, kind := range table.ListAggregates() {
+	for _, candidate := range indexes {
+		kind, isAggregate := candidate.Kind.(*aggregate.Kind)
+		if !isAggregate || !f.hasBacklog(kind) {
+			continue
+		}
 		task := f.getTask(kind, catalogVersion)
 		for hasMore := true; hasMore && ctx.Err() == nil; {
 			var err error
@@ -23,6 +27,17 @@ func (f *Folder) FoldBacklog(table *schema.Table, catalogVersion uint64) {
 			hasMore = hasMore || errors.Is(err, errSuperseded)
 		}
 	}
+}
+
+// hasBacklog does not wait for a fold in progress. Under steady writes there always is one.
+func (f *Folder) hasBacklog(kind *aggregate.Kind) bool {
+	reader := indexTask{kind: kind, snapshot: f.config.Cache.NewSnapshot()}
+	for slotIndex := range aggregate.SlotCount {
+		if _, _, hasMore, _ := reader.listDeltas(f.config.Store.GetNewestStamp(), slotIndex); hasMore {
+			return true
+		}
+	}
+	return false
 }
 
 // getTask returns the task of an index, which maintainIndex and FoldBacklog share.

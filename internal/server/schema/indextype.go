@@ -61,17 +61,16 @@ func (d Definition) FindTypedIndex() string {
 // ListAggregates returns the aggregate indexes that writes maintain.
 func (s *Schema) ListAggregates() (kinds []*aggregate.Kind) {
 	for _, table := range s.Tables {
-		kinds = append(kinds, table.ListAggregates()...)
+		for _, candidate := range table.ListMaintainedIndexes() {
+			if kind, isAggregate := candidate.Kind.(*aggregate.Kind); isAggregate {
+				kinds = append(kinds, kind)
+			}
+		}
 	}
 	return kinds
 }
 
-// ListAggregates is Schema.ListAggregates for one table.
-func (t *Table) ListAggregates() (kinds []*aggregate.Kind) {
-	for _, candidate := range slices.Concat(t.Indexes, cmp.Or(t.Change, &Change{}).NewIndexes) {
-		if kind, isAggregate := candidate.Kind.(*aggregate.Kind); isAggregate {
-			kinds = append(kinds, kind)
-		}
-	}
-	return kinds
+// ListMaintainedIndexes returns the secondary indexes, with those that are being built.
+func (t *Table) ListMaintainedIndexes() []*Index {
+	return slices.Concat(t.Indexes, cmp.Or(t.Change, &Change{}).NewIndexes)
 }
