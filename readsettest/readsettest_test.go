@@ -2,6 +2,7 @@ package readsettest_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/readsettest"
 )
 
@@ -133,6 +135,64 @@ func TestRecurringJobRunsAtEachOccurrence(t *testing.T) {
 	server := readsettest.Start(t, app)
 	server.AdvanceTime(24 * time.Hour)
 	requireEvents(t, server, server.Now().Truncate(20*time.Minute), event{"tick", -2_400_000}, event{"tick", -1_200_000}, event{"tick", 0})
+}
+
+func TestRecurringJobIsListedAtTheStart(t *testing.T) {
+	t.Parallel()
+	app := newApp()
+	app.RunEvery("tick", 20*time.Minute, "app:record", delayArguments{Name: "tick"})
+	require.Len(t, readsettest.Start(t, app).ListJobs(), 1)
+}
+
+func TestGeneratedIDsAndJobsKeepTheOrderOfTheirMutations(t *testing.T) {
+	t.Parallel()
+	type entry struct {
+		ID     string `json:"_id"`
+		Number int    `json:"number"`
+	}
+	app := newApp()
+	entries := readset.NewTable[entry](app, "entries")
+	readset.Mutation(app, "entries:insert", func(ctx *readset.MutationContext, args entry) (any, error) {
+		return nil, entries.Insert(ctx, &entry{Number: args.Number})
+	})
+	readset.Mutation(app, "entries:schedule", func(ctx *readset.MutationContext, args entry) (string, error) {
+		return ctx.RunAfter(0, "entries:insert", args)
+	})
+	readset.Query(app, "entries:list", func(ctx *readset.QueryContext, _ struct{}) ([]entry, error) { return entries.Query(ctx).Collect() })
+	server := readsettest.Start(t, app)
+	const countPerFunction = 10
+	for functionIndex, name := range []string{"entries:insert", "entries:schedule"} {
+		for index := range countPerFunction {
+			_, err := readsettest.Mutate[any](server, name, entry{Number: functionIndex*countPerFunction + index})
+			require.NoError(t, err)
+		}
+	}
+	server.AdvanceTime(0)
+	listed, err := readsettest.Query[[]entry](server, "entries:list", nil)
+	require.NoError(t, err)
+	require.Len(t, listed, 2*countPerFunction)
+	for index, stored := range listed {
+		require.Equal(t, index, stored.Number)
+	}
+}
+
+// The sandbox adds a microsecond for each timestamp, and IsPast, expiry and rate limits compare with the timestamp.
+func TestKnownIssueStoppedClockDriftsWithEachCommit(t *testing.T) {
+	t.Parallel()
+	app := newApp()
+	deadline := time.Now().Add(time.Hour).Truncate(time.Millisecond)
+	readset.Mutation(app, "app:isPast", func(ctx *readset.MutationContext, _ struct{}) (bool, error) { return ctx.IsPast(deadline), nil })
+	server := readsettest.Start(t, app)
+	server.AdvanceTime(deadline.Sub(server.Now()) - time.Millisecond)
+	var violation error
+	for callCount := 1; callCount <= 1001 && violation == nil; callCount++ {
+		isPast, err := readsettest.Mutate[bool](server, "app:isPast", nil)
+		require.NoError(t, err)
+		if isPast {
+			violation = fmt.Errorf("IsPast is true in call %d, %v before the deadline", callCount, deadline.Sub(server.Now()))
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // failureRecorder keeps the message of Fatal, and lets the test continue.

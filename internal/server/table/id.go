@@ -40,7 +40,9 @@ func (s *IDSequence) generateID() generatedID {
 
 func (s *Session) getIDSequence() *IDSequence {
 	if s.ids == (IDSequence{}) {
-		s.ids = NewIDSequence(s.call.WallClock, s.call.Seed[:])
+		// The snapshot's timestamp advances with each commit, even if the server's clock is behind or stands still.
+		microseconds := max(s.call.WallClock.UnixMicro(), int64(s.call.Snapshot.GetClock().Timestamp))
+		s.ids = NewIDSequence(time.UnixMicro(microseconds), s.call.Seed[:])
 	}
 	return &s.ids
 }

@@ -100,6 +100,9 @@ func Start(ctx context.Context, options Options) (_ *Sandbox, err error) {
 	if err := s.deploy(options.AppDirectory); err != nil {
 		return nil, errors.Join(err, s.Stop())
 	}
+	if err := s.AdvanceTime(0); err != nil { // stores the recurring jobs
+		return nil, errors.Join(err, s.Stop())
+	}
 	return s, nil
 }
 
