@@ -6,6 +6,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/index/aggregate"
+	"github.com/readset/readset/internal/server/schema"
 )
 
 // markerValue is stored under the key of a marker of an aggregate index.
@@ -60,6 +61,20 @@ func (s *Session) appendDeltaWrites(pairs []kv.Pair, kind *aggregate.Kind, chang
 		}
 	}
 	return pairs, nil
+}
+
+// addMarkerKeys adds to batch the markers that appendDeltaWrites would read for a write of each of rowKeys.
+func (s *Session) addMarkerKeys(batch *KeyBatch, table *schema.Table, rowKeys [][]byte) {
+	if table.Change == nil || !s.kind.Has(function.Writes) {
+		return
+	}
+	for _, pending := range table.Change.NewIndexes {
+		if kind, isAggregate := pending.Kind.(*aggregate.Kind); isAggregate {
+			for _, rowKey := range rowKeys {
+				batch.add(append(batch.buffer, kind.GetMarkerKey(rowKey[len(table.Primary.Prefix):])...))
+			}
+		}
+	}
 }
 
 // readSlot does not count toward the limits of the run.

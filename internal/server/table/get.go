@@ -70,6 +70,7 @@ func (s *Session) AddPrefetch(table *schema.Table, key []value.Value) error {
 	if err := s.queued.AddKey(table, key); err != nil {
 		return err
 	}
+	s.addMarkerKeys(&s.queued, table, s.queued.keys[len(s.queued.keys)-1:])
 	return s.prefetchIfFull()
 }
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/server/index"
 )
 
 // A query with several spans merges their entries by suffix, then by span; see index.Span. One key therefore is a position in
@@ -20,7 +20,11 @@ type spanEntry struct {
 
 // findSpan returns the index of the span that contains key, or -1.
 func (it *Iterator) findSpan(key []byte) int {
-	return slices.IndexFunc(it.spans, func(span index.Span) bool { return span.Contains(key) })
+	spanIndex := sort.Search(len(it.spans), func(i int) bool { return bytes.Compare(it.spans[i].Start, key) > 0 }) - 1
+	if spanIndex < 0 || !it.spans[spanIndex].Contains(key) {
+		return -1
+	}
+	return spanIndex
 }
 
 func (it *Iterator) getSuffix(entry spanEntry) []byte {
@@ -72,8 +76,7 @@ func (it *Iterator) mergeBatch() error {
 		if err := it.session.call.Snapshot.Scan(remainder, it.descending, it.estimateShare(), takeFirst); err != nil || head.Key == nil {
 			return err
 		}
-		headIndex, _ := slices.BinarySearchFunc(heads, head, func(a, b spanEntry) int { return it.compare(b, a) })
-		heads = slices.Insert(heads, headIndex, head)
+		heads = it.insertHead(heads, head)
 		return nil
 	}
 	remainders := make([]kv.Span, len(it.spans))
@@ -101,4 +104,54 @@ func (it *Iterator) mergeBatch() error {
 		}
 	}
 	return nil
+}
+
+// insertHead keeps heads sorted from the last entry to the first.
+func (it *Iterator) insertHead(heads []spanEntry, head spanEntry) []spanEntry {
+	headIndex, _ := slices.BinarySearchFunc(heads, head, func(a, b spanEntry) int { return it.compare(b, a) })
+	return slices.Insert(heads, headIndex, head)
+}
+
+// writeHeads holds the session's next write in each span, so that an entry costs no seek for every span.
+type writeHeads struct {
+	entries       []spanEntry // from last to first
+	isInitialized bool
+	seenKeyCount  int // of Session.writtenKeys
+}
+
+// findFirstWrite returns the session's first write beyond the last entry consumed.
+func (it *Iterator) findFirstWrite() spanEntry {
+	if len(it.spans) == 1 {
+		return spanEntry{Pair: it.findNextWrite(0)}
+	}
+	session, heads := it.session, &it.writeHeads
+	if !heads.isInitialized {
+		heads.isInitialized, heads.seenKeyCount, session.hasMergedScan = true, len(session.writtenKeys), true
+		for spanIndex := range it.spans {
+			it.seekWriteHead(spanIndex)
+		}
+	}
+	for _, key := range session.writtenKeys[heads.seenKeyCount:] {
+		if spanIndex := it.findSpan(key); spanIndex >= 0 {
+			heads.entries = slices.DeleteFunc(heads.entries, func(head spanEntry) bool { return head.spanIndex == spanIndex })
+			it.seekWriteHead(spanIndex)
+		}
+	}
+	heads.seenKeyCount = len(session.writtenKeys)
+	for len(heads.entries) > 0 {
+		first := heads.entries[len(heads.entries)-1]
+		if it.last.Key == nil || it.compare(first, it.last) > 0 {
+			return first
+		}
+		heads.entries = heads.entries[:len(heads.entries)-1]
+		it.seekWriteHead(first.spanIndex)
+	}
+	return spanEntry{}
+}
+
+// seekWriteHead requires that it.writeHeads has no entry of the span.
+func (it *Iterator) seekWriteHead(spanIndex int) {
+	if write := it.findNextWrite(spanIndex); write.Key != nil {
+		it.writeHeads.entries = it.insertHead(it.writeHeads.entries, spanEntry{write, spanIndex})
+	}
 }

@@ -38,6 +38,8 @@ type Iterator struct {
 	// firstRow identifies the first of entries in the trace of the run, or is 0.
 	firstRow patch.RowID
 	visit    func(key, value []byte) bool
+
+	writeHeads writeHeads // unused with one span
 }
 
 // LoopBatchSize is the expectedCount of a loop that may end at any row.
@@ -158,17 +160,14 @@ func (it *Iterator) takeEntry() (kv.Pair, error) {
 // mergeNextWrite returns the first of stored and the session's writes beyond the last entry consumed. order is negative
 // if that is a write before stored, and 0 if it is a write of the same key.
 func (it *Iterator) mergeNextWrite(stored spanEntry) (first spanEntry, order int) {
-	first, order = stored, 1
-	for spanIndex := range it.spans {
-		write, writeOrder := spanEntry{it.findNextWrite(spanIndex), spanIndex}, -1
-		if write.Key != nil && first.Key != nil {
-			writeOrder = it.compare(write, first)
-		}
-		if write.Key != nil && writeOrder <= 0 {
-			first, order = write, writeOrder
-		}
+	write, order := it.findFirstWrite(), -1
+	if write.Key != nil && stored.Key != nil {
+		order = it.compare(write, stored)
 	}
-	return first, order
+	if write.Key == nil || order > 0 {
+		return stored, 1
+	}
+	return write, order
 }
 
 // getRemainder returns the part of a span beyond last, and whether it has keys.
@@ -231,6 +230,7 @@ func (it *Iterator) fetchBatch() error {
 		}
 		session.referenced.add(extended)
 	}
+	session.addMarkerKeys(&session.referenced, it.index.Table, session.referenced.keys)
 	return session.prefetchKeys(session.referenced.keys)
 }
 

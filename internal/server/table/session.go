@@ -58,6 +58,9 @@ type Session struct {
 	hasRanking    bool           // the session has scanned an index.Ranker
 	rankedChanges []rankedChange // since hasRanking was set
 
+	hasMergedScan bool     // a scan of several spans has met the session's writes
+	writtenKeys   [][]byte // since hasMergedScan was set
+
 	hasSubqueries bool
 	nestingError  *function.Error // see function.Subquery; the run throws it, even if the function has caught it
 
@@ -248,6 +251,9 @@ func (s *Session) write(pairs ...kv.Pair) error {
 	s.usage.writeCount, s.usage.writeBytes = writeCount, writeBytes
 	for _, pair := range pairs {
 		s.writes.Set(pair)
+		if s.hasMergedScan {
+			s.writtenKeys = append(s.writtenKeys, pair.Key)
+		}
 	}
 	return nil
 }

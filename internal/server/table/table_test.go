@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -39,6 +40,52 @@ func TestMergedScanReadsEachSpanUpToItsNextEntry(t *testing.T) {
 	require.False(t, f.isRateEntryRead("even", 3, 2))
 	require.False(t, f.isRateEntryRead("odd", 4, 3))
 	require.False(t, f.isRateEntryRead("none", 0, 0))
+}
+
+// Each seek of the write buffer allocates a boundary key, so the allocations count the seeks.
+func TestMergedScanSeeksOnlyTheSpanOfEachWrite(t *testing.T) {
+	const depotCount = 200
+	f, depots := newFixture(t), make([]string, depotCount)
+	session := f.open(function.Mutation)
+	for index := range depots {
+		depots[index] = strconv.Itoa(index)
+		require.NoError(t, session.Insert(f.loads, newLoad(depots[index], index, index)))
+	}
+	f.commit(session)
+	countAllocations := func(writesEachRow bool) float64 {
+		return testing.AllocsPerRun(1, func() {
+			session := f.open(function.Mutation)
+			iterator, err := session.Scan(&Query{Index: f.loads.Primary, Range: selectDepots(depots...)}, 0)
+			require.NoError(t, err)
+			for index := range depotCount {
+				row, err := iterator.Next()
+				require.NoError(t, err)
+				require.Equal(t, depots[index], f.decode(row)[depotID].Text)
+				if writesEachRow {
+					require.NoError(t, session.Put(f.loads, newLoad(depots[index], index, -1)))
+				}
+			}
+		})
+	}
+	require.Less(t, (countAllocations(true)-countAllocations(false))/depotCount, depotCount/2.0, "allocations for each row")
+}
+
+func TestPrefetchIncludesTheMarkersOfAPendingAggregateIndex(t *testing.T) {
+	const rowCount = 10
+	f := newOfferFixture(t)
+	session := f.open(function.Mutation)
+	for id := range rowCount {
+		require.NoError(t, session.Put(f.unindexed, offer{id: float64(id)}.listFields()))
+	}
+	f.commit(session)
+	for kind, expectedCount := range map[function.Kind]int{function.Mutation: 2 * rowCount, function.Query: rowCount} {
+		session = f.open(kind)
+		for id := range rowCount {
+			require.NoError(t, session.AddPrefetch(f.changing, offer{id: float64(id)}.listFields()[:1]))
+		}
+		require.NoError(t, session.Prefetch())
+		require.Equal(t, []int{expectedCount}, f.prefetchSizes)
+	}
 }
 
 func TestPatchWritesOnlyChangedIndexes(t *testing.T) {
