@@ -152,6 +152,10 @@ func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 	q.prefetchInputs()
 	q.chooseCaller()
 	recent := *s.recent.Load()
+	if q.throttle != nil && s.host.Now() < q.throttle.nextPushTime {
+		// Within the interval, only a waiting member causes a refresh. A result above its group's barrier would start the next barrier.
+		recent = q.target
+	}
 	r := refresh{
 		query:           q,
 		identity:        q.identity,

@@ -113,3 +113,18 @@ func TestMinIntervalAppliesInAHerd(t *testing.T) {
 		}
 	})
 }
+
+func TestBarriersOfSlowMembersKeepTheMinInterval(t *testing.T) {
+	runFixtureOn(t, 8, func(t *testing.T, f *fixture) {
+		const intervalCount, writePeriod = 3, 20 * time.Millisecond
+		f.addSlowQuery(150 * time.Millisecond)
+		_, r := f.subscribeGroup(newThrottledRequest("slow", "a"), newThrottledRequest("slow", "b"))
+		for index := range int(intervalCount * minInterval / writePeriod) {
+			f.write("a", strconv.Itoa(index), "b", strconv.Itoa(index))
+			sleepFor(writePeriod)
+		}
+		require.NotContains(t, r.getEvents(), "stale")
+		require.GreaterOrEqual(t, len(r.getEvents()), intervalCount)
+		require.LessOrEqual(t, len(r.getEvents()), 2*intervalCount, "one change for each member and interval")
+	})
+}
