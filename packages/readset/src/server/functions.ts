@@ -7,6 +7,7 @@ import {
   type FieldDescription,
   type Fields,
   type InferFields,
+  type JsonValue,
   type ObjectValidator,
   type Validator,
   type ValidatorDescription,
@@ -49,8 +50,21 @@ export interface RetryPolicy {
   readonly maxBackoffMs?: number;
 }
 
+/** `T` after `JSON.stringify` has applied every `toJSON` method, such as that of a `Date`. A type without one keeps its name. */
+type Serialized<T> = unknown extends T
+  ? T
+  : T extends JsonValue | undefined
+    ? T
+    : T extends { toJSON(key: never): infer Converted }
+      ? Converted
+      : T extends (infer Element)[]
+        ? Element[] extends T
+          ? Serialized<Element>[]
+          : { [Index in keyof T]: Serialized<T[Index]> }
+        : { [Name in keyof T]: Serialized<T[Name]> };
+
 /** What a caller receives when a handler returns `T`: JSON has no `undefined`. */
-type Returned<T> = T extends void ? null : T;
+type Returned<T> = T extends void ? null : Serialized<T>;
 
 /** TypeScript infers "open" as string in an async handler, so literals are checked only at run time. */
 type Widened<T> = T extends string

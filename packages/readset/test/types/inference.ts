@@ -130,7 +130,26 @@ crons.cron("release", { cron: "0 6 * * *", timeZone: "America/Chicago" }, api.ap
 // @ts-expect-error an argument of the wrong type
 crons.interval("release", { minutes: 5 }, api.app.release, { id: 1 });
 
+type DateTree = Date | DateTree[];
+interface Offer {
+  dueAt: Date;
+  acceptedAt?: Date | null;
+  window: [Date, number];
+  stops: readonly { at: Date }[];
+  price: { toJSON(): number };
+  extra: unknown;
+  next?: Offer;
+}
+export const serializedResults = [query(() => ({}) as Offer), query(() => [] as DateTree)] as const;
+type SerializedOffer = NonNullable<(typeof serializedResults)[0]["types"]>["result"];
+
 export type Checks = [
+  Expect<IsEqual<SerializedOffer["dueAt" | "acceptedAt"], string | null | undefined>>,
+  Expect<IsEqual<SerializedOffer["window"], [string, number]>>,
+  Expect<IsEqual<SerializedOffer["stops"], readonly { at: string }[]>>,
+  Expect<IsEqual<SerializedOffer["price"], number>>,
+  Expect<IsEqual<SerializedOffer["extra"], unknown>>,
+  Expect<IsEqual<NonNullable<SerializedOffer["next"]>["dueAt"], string>>,
   Expect<IsEqual<NonNullable<(typeof declaredResults)[1]["types"]>["result"], "open">>,
   Expect<IsEqual<Row<"notes">, { _id: string; tags: Record<string, boolean[]> }>>,
   Expect<IsEqual<Row<"loads">["state"], "open" | "claimed">>,
