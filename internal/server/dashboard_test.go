@@ -103,3 +103,17 @@ func TestClientsLearnTheAdvertisedURLsOfAllServers(t *testing.T) {
 		return hasOther && hasOwn
 	}, testTimeout, 10*time.Millisecond)
 }
+
+func TestRedirectsToTheDashboardKeepThePrefixOfAProxy(t *testing.T) {
+	t.Parallel()
+	running := servertest.Start(t, servertest.NewConfig())
+	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	for _, path := range []string{"/", "/dashboard"} {
+		response, err := client.Get(running.GetURL() + path)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		resolved, err := (&url.URL{Path: "/db" + path}).Parse(response.Header.Get("Location"))
+		require.NoError(t, err)
+		require.Equal(t, "/db/dashboard/", resolved.Path)
+	}
+}

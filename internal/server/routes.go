@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -30,6 +31,7 @@ func (s *Server) addRoutes() {
 	} else {
 		s.gateway.HandlePublic("GET /{$}", http.HandlerFunc(redirectToDashboard))
 	}
+	s.gateway.HandlePublic("GET "+strings.TrimSuffix(dashboard.Path, "/"), http.HandlerFunc(redirectToDashboard))
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
 	s.gateway.HandleAdmin("GET "+DeployTimestampPath, http.HandlerFunc(s.serveDeployTimestamp))
