@@ -57,7 +57,8 @@ groups:
   - name: readset-correctness
     rules:
       - alert: ReadsetProcessRestarting
-        expr: changes(process_start_time_seconds{job=~"readset-(storage|server)"}[30m]) > 2
+        # Replacing the certificate authority restarts each process three times.
+        expr: changes(process_start_time_seconds{job=~"readset-(storage|server)"}[30m]) > 3
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} restarted {{ $value }} times in 30 minutes."

@@ -15,8 +15,8 @@ tests:
       - { series: 'readset_storage_filesystem_size_bytes{instance="good"}', values: 100x200 }
       - { series: 'readset_storage_level0_sublevels{instance="bad"}', values: 90x200 }
       - { series: 'readset_storage_level0_sublevels{instance="good"}', values: 8x200 }
-      - { series: 'process_start_time_seconds{job="readset-server", instance="bad"}', values: 1x20 2x20 3x20 4x140 }
-      - { series: 'process_start_time_seconds{job="readset-server", instance="good"}', values: 1x20 2x180 }
+      - { series: 'process_start_time_seconds{job="readset-server", instance="bad"}', values: 1x20 2x20 3x20 4x20 5x120 }
+      - { series: 'process_start_time_seconds{job="readset-server", instance="good"}', values: 1x20 2x20 3x20 4x140 }
       - { series: 'readset_storage_leaderless_replicas{instance="bad"}', values: 2x200 }
       - { series: 'readset_storage_leaderless_replicas{instance="good"}', values: 0x118 2 2 0x80 }
       - { series: 'readset_storage_frontier_hold_seconds{instance="bad", reason="LOCK"}', values: 0+10x200 }
