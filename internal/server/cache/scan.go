@@ -20,6 +20,8 @@ type scan struct {
 	expectedCount int
 	visitedCount  int
 	expiredCount  int
+	// firstExpiredKey is set if expiredCount is above 0.
+	firstExpiredKey []byte
 }
 
 // Scan implements function.Snapshot.
@@ -42,7 +44,7 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 		}
 		s.recordSpan(span)
 		if progress.expiredCount >= max(minUncachedExpiredCount, progress.visitedCount) {
-			s.cache.uncacheRange(span) // no write removes an expired pair from the cache, but a read of storage omits it
+			s.cache.uncacheExpired(span, progress.firstExpiredKey, reverse)
 		}
 		s.openScans = s.openScans[:outerLength]
 	}()
@@ -50,6 +52,9 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 		lastKey = key
 		value = s.clock.ReadValue(key, value)
 		if value == nil {
+			if progress.expiredCount == 0 {
+				progress.firstExpiredKey = key
+			}
 			progress.expiredCount++
 			return true
 		}
@@ -70,6 +75,22 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 	}
 	isComplete = true
 	return s.err
+}
+
+// uncacheExpired drops the part of a scanned span from firstExpiredKey on. No write removes an expired pair from the cache, but a read of
+// storage omits it. The part before that key stays, since storage would have to skip every row that has expired in it.
+func (c *Cache) uncacheExpired(span kv.Span, firstExpiredKey []byte, reverse bool) {
+	boundary := firstExpiredKey
+	if reverse {
+		boundary = kv.GetSuccessor(firstExpiredKey)
+	}
+	c.uncacheRange(getLeadingPart(span, boundary, !reverse))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if kept := c.segments.findSegment(boundary, !reverse); kept != nil {
+		c.draft.loadEntry(kept.entry.load())
+		c.segments.replaceRange(c.mergeEmptyNeighbors(kept.span), &c.draft, usedByTransaction)
+	}
 }
 
 // uncacheRange drops the segments of the range span, and holds c.mutex for one step at a time.

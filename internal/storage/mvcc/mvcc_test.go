@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 const maxTestTimestamp = 24
@@ -269,6 +270,26 @@ func TestScansOverTombstonesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, garbage.EngineKeys)
 	require.Equal(t, "010000", string(garbage.ResumeKey))
+}
+
+// A server without the range in its cache needs one round trip for every maxSkippedKeyCount rows that have expired or were deleted.
+func TestKnownIssueFirstScanVisitsEveryRemovedRow(t *testing.T) {
+	e := openPebble(t)
+	ingestion, err := e.NewIngestion([]kv.Span{GetEngineSpan(kv.KeySpace)})
+	require.NoError(t, err)
+	for index := range 3 * maxSkippedKeyCount {
+		key := fmt.Appendf([]byte{kv.TablePrefix}, "%06d", index)
+		require.NoError(t, ingestion.Set(appendSuffix(AppendBound(nil, key), 1), kv.AddExpiry([]byte("expired"), 2)))
+	}
+	require.NoError(t, ingestion.Commit())
+	result, err := readOneRange(e, 3, kv.ReadRange{Span: allKeys, Limit: 10})
+	require.NoError(t, err)
+	require.Empty(t, result.Pairs)
+	var violation error
+	if result.ResumeKey != nil {
+		violation = fmt.Errorf("a read of only expired rows has to resume at %q", result.ResumeKey)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestCorruptKeyIsAnError(t *testing.T) {

@@ -1,0 +1,9 @@
+# A subscription to the oldest rows of an expiring table scanned all expired rows again and again
+
+- **Found by:** an independent test of the limits.
+- **Symptom:** Behind 10 million expired rows that were not swept yet, pushes of a `take(10)` took up to 3.7 s.
+- **Cause:** After 256 expired pairs, the cache dropped the whole scanned span, including the leading part that it knew to be empty. Storage skips
+  10,000 such rows in each round trip.
+- **Fix:** It drops the span from the first expired pair on, and merges the empty segments before that pair.
+- **Open:** A server's first scan of the range still skips every such row. That needs a block property of the latest expiry in storage.
+- **Test:** `TestScanOfTheOldestRowsReadsEarlierExpiredRowsOnlyOnce`; `TestKnownIssueFirstScanVisitsEveryRemovedRow`.
