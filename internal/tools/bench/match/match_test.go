@@ -1,12 +1,14 @@
 package match
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/server/interval"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func makeOptions(shape string) Options {
@@ -27,6 +29,20 @@ func TestEveryShapeMatchesWithoutViolation(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The filter of key groups takes 16 to 32 bytes for each range that has a group of its own.
+func TestKnownIssuePrefixRangesExceedTheBytesOfAnInterval(t *testing.T) {
+	const maxBytesPerInterval = 80
+	options := makeOptions("prefixes")
+	options.IntervalCount = 300_000
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	var violation error
+	if report.BytesPerInterval > maxBytesPerInterval {
+		violation = fmt.Errorf("an interval takes %.1f bytes, against a bound of %d", report.BytesPerInterval, maxBytesPerInterval)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestCheckerDetectsMissingAndExtraReaders(t *testing.T) {
