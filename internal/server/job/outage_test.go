@@ -68,6 +68,7 @@ func countRunsAfterDeploys(t *testing.T, isBundle bool, deploys []timedDeploy) i
 		stored := c.waitForJobs(jobstore.Recurring, 1)[0]
 		return stored.Schedule == lastSchedule && stored.DueTime.After(time.Now())
 	})
+	c.waitForJobs(jobstore.Running, 0) // a leased run commits after the due time has advanced
 	return c.countExecutions("tick")
 }
 
@@ -133,5 +134,6 @@ func TestRedeclaredJobRunsNoExtraOccurrence(t *testing.T) {
 	deployVersion(4, 366*24*time.Hour)
 	c.startRunner()
 	c.waitUntil(func() bool { return c.waitForJobs(jobstore.Recurring, 1)[0].DueTime.After(time.Now()) })
+	c.waitForJobs(jobstore.Running, 0)
 	require.Equal(t, expectedCount, c.countExecutions("tick"), "the job was removed at the time of the last occurrence")
 }
