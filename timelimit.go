@@ -24,7 +24,6 @@ func (*boundFunction) GetTimeLimit() time.Duration { return timeLimit }
 // stalled region is no fault of the function, and table.MaxReadCount bounds the reads.
 type timedSnapshot struct {
 	inner         function.Snapshot
-	timer         *time.Timer
 	isArmed       atomic.Bool // the timer outlives a run, since arming it costs as much as several reads
 	runCount      uint64
 	runNumber     atomic.Uint64 // 0 between runs
@@ -38,9 +37,6 @@ type timedSnapshot struct {
 
 func (s *timedSnapshot) start(inner function.Snapshot) {
 	s.inner, s.unchargedTime = inner, time.Duration(s.totalTime.Load())
-	if s.timer == nil {
-		s.timer = time.AfterFunc(time.Hour, s.countTick) // must not fire before the assignment
-	}
 	s.runCount++
 	s.runNumber.Store(s.runCount)
 	s.armTimer()
@@ -48,7 +44,7 @@ func (s *timedSnapshot) start(inner function.Snapshot) {
 
 func (s *timedSnapshot) armTimer() {
 	if s.isArmed.CompareAndSwap(false, true) {
-		s.timer.Reset(tickInterval)
+		time.AfterFunc(tickInterval, s.countTick) // a kept timer would tie the pooled run to one synctest bubble
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -43,7 +42,7 @@ const ResumedParameter = "resumed"
 type ChangeLine struct {
 	Timestamp kv.Timestamp    `json:"timestamp,omitempty"` // of a transaction, whose changes are in the same line
 	Resolved  kv.Timestamp    `json:"resolved,omitempty"`
-	Cluster   string          `json:"cluster,omitempty"` // the id of the cluster whose history the timestamp belongs to
+	Cluster   string          `json:"cluster,omitempty"` // the history that the timestamp belongs to; see formatHistory
 	Error     *protocol.Error `json:"error,omitempty"`   // ends the stream
 }
 
@@ -51,6 +50,7 @@ type ChangeLine struct {
 type changeStore interface {
 	changelog.Protector
 	GetClusterInfo() *wire.ClusterInfo
+	GetStatus(timeout time.Duration) (*wire.Status, error)
 }
 
 // changeStream is one response. It reads one window of timestamps at a time, past the cache and the feed of the subscriptions.
@@ -60,7 +60,7 @@ type changeStream struct {
 	response   http.ResponseWriter
 	output     *bufio.Writer
 	hold       changelog.Hold
-	clusterID  string
+	store      changeStore
 	// position is the timestamp up to which the stream is complete.
 	position kv.Timestamp
 	// maxWindowLength is twice the length of the last window, so that a scan of a backlog reads little that it then drops.
@@ -113,10 +113,9 @@ func (c *changeStream) start(parameters url.Values) error {
 	if !hasChangeLog {
 		return function.NewError(errorcode.InvalidRequest, "this server's storage keeps no change log")
 	}
-	info := store.GetClusterInfo()
-	c.clusterID = fmt.Sprintf("%016x", info.ClusterId)
+	c.store = store
 	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
-	if err := c.hold.CompactHolds(info.SnapshotProtections, storageTimeout); err != nil {
+	if err := c.hold.CompactHolds(store.GetClusterInfo().SnapshotProtections, storageTimeout); err != nil {
 		return err
 	}
 	if fromText := parameters.Get("from"); fromText != "" {
@@ -172,12 +171,16 @@ func (c *changeStream) checkPosition(from kv.Timestamp, isTimestamp bool, fromCl
 	case restored.BackupTimestamp < from && from < restored.EndTimestamp:
 		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so it lacks the changes from then up to %s; start again from an export",
 			kv.FormatTime(restored.BackupTimestamp), kv.FormatTime(from))
-	case fromCluster != "" && fromCluster != c.clusterID:
-		return function.NewError(errorcode.InvalidRequest, "the position %d belongs to cluster %.40q, and this is cluster %q, which has other commits; start again from an export",
-			from, fromCluster, c.clusterID)
+	case fromCluster != "" && !hasHistory(c.store.GetClusterInfo(), fromCluster, from):
+		status, err := c.store.GetStatus(storageTimeout) // this server may not have learned of the term yet
+		if err != nil || hasHistory(status.Info, fromCluster, from) {
+			return err
+		}
+		return function.NewError(errorcode.InvalidRequest, "the position %d belongs to cluster %.40q, and this is another cluster, or one on older copies of its disks; "+
+			"start again from an export", from, fromCluster)
 	case fromCluster == "" && isTimestamp && restored.EndTimestamp != 0:
 		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so the position %d may belong to its original; pass the \"cluster\" of the line "+
-			"that had the position, which is %q for a line or an export of this cluster", kv.FormatTime(restored.BackupTimestamp), from, c.clusterID)
+			"that had the position, which is %q for a line or an export of this cluster", kv.FormatTime(restored.BackupTimestamp), from, formatHistory(c.store.GetClusterInfo(), 0))
 	}
 	return nil
 }
@@ -210,7 +213,7 @@ func (c *changeStream) sendWindow() error {
 	if err := http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	if err := encoder.writeTransactions(c.output, c.clusterID, versions); err != nil {
+	if err := encoder.writeTransactions(c.output, c.store.GetClusterInfo(), versions); err != nil {
 		return err
 	}
 	c.position, c.maxWindowLength = scan.To, max(2*(scan.To-from), kv.Timestamp(resolvedInterval.Microseconds()))
@@ -228,7 +231,7 @@ func (c *changeStream) sendResolved(isForced bool) error {
 	if !isForced && time.Since(c.flushTime) < resolvedInterval {
 		return nil
 	}
-	return c.sendLine(ChangeLine{Resolved: c.position, Cluster: c.clusterID})
+	return c.sendLine(ChangeLine{Resolved: c.position, Cluster: formatHistory(c.store.GetClusterInfo(), c.position)})
 }
 
 func (c *changeStream) sendLine(line ChangeLine) error {

@@ -192,6 +192,7 @@ func (c *Catalog) abandonIfIndexIsLost(ctx context.Context, current *program, st
 func (c *Catalog) abandonTarget(ctx context.Context, current *program, reason string) error {
 	next := *current.record
 	next.Target, next.IsEnforced, next.IsHotfix, next.Refusal = nil, false, false, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
+	next.HasBegunRebuild = false
 	_, err := c.publish(ctx, current, next, nil)
 	if err == nil {
 		c.Logger.Warn("a schema change was abandoned", "reason", reason)

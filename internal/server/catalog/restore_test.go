@@ -12,6 +12,15 @@ import (
 	"github.com/readset/readset/internal/server/keyspace"
 )
 
+// recordRestore makes the present state that of a restored backup.
+func (c *cluster) recordRestore() {
+	stamp, err := c.store.GetFreshStamp(time.Minute)
+	require.NoError(c, err)
+	restored := keyspace.RestoreRecord{BackupTimestamp: stamp.Timestamp, EndTimestamp: stamp.Timestamp}
+	_, err = c.store.Commit(&kv.Transaction{Snapshot: stamp, Writes: []kv.Pair{restored.ToPair()}}, time.Minute)
+	require.NoError(c, err)
+}
+
 func TestDeployThatARestoreContainsIsCanceled(t *testing.T) {
 	c := newCluster(t)
 	deployer := c.startLoadedNode(9000)
@@ -20,11 +29,7 @@ func TestDeployThatARestoreContainsIsCanceled(t *testing.T) {
 	_, err := deployer.Deploy(ctx, []byte("indexed"), catalog.DeployOptions{Report: func(catalog.Progress) { kill() }})
 	require.ErrorIs(t, err, context.Canceled)
 	require.True(t, catalog.HasUnfinishedDeploy(c.store))
-	stamp, err := c.store.GetFreshStamp(time.Minute)
-	require.NoError(t, err)
-	restored := keyspace.RestoreRecord{BackupTimestamp: stamp.Timestamp, EndTimestamp: stamp.Timestamp}
-	_, err = c.store.Commit(&kv.Transaction{Snapshot: stamp, Writes: []kv.Pair{restored.ToPair()}}, time.Minute)
-	require.NoError(t, err)
+	c.recordRestore()
 
 	node := c.startNode()
 	c.waitUntil(func() bool { return !catalog.HasUnfinishedDeploy(c.store) })

@@ -74,6 +74,37 @@ func findStaleExpiries(previous, next *record, version uint64) staleExpiries {
 	return stale
 }
 
+// checkNoSecondExtension refuses a longer lifetime for a table whose rewrite is extending rows. That rewrite could not tell
+// which of them had expired under the lifetime in between.
+func (r *record) checkNoSecondExtension(next *release) error {
+	lifetimes := r.Active.mapLifetimes()
+	for _, layout := range next.Layout.Tables {
+		if r.StaleExpiries.ExtensionTimes[layout.PrimaryID] != 0 && layout.Definition.Lifetime.MayOutlast(lifetimes[layout.PrimaryID]) {
+			return newRefusal("nothing was deployed: the rows of table %q are still getting the longer lifetime of an earlier deploy; "+
+				"repeat that deploy to wait for them, and then deploy again", layout.Definition.Name)
+		}
+	}
+	return nil
+}
+
+// getFirstExtensionTime returns the lowest of ExtensionTimes, or 0.
+func (s *staleExpiries) getFirstExtensionTime() kv.Timestamp {
+	if len(s.ExtensionTimes) == 0 {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(s.ExtensionTimes)))
+}
+
+// ReadExtensionTime returns 0 unless a rewrite is extending rows at the stamp. A stored value whose expiry is above the result may then
+// belong to a live row.
+func ReadExtensionTime(store kv.Store, at kv.Stamp) (kv.Timestamp, error) {
+	stored, err := readRecord(store, at)
+	if err != nil {
+		return 0, err
+	}
+	return stored.StaleExpiries.getFirstExtensionTime(), nil
+}
+
 // markStaleTables applies r.StaleExpiries to the schema of r.
 func (r *record) markStaleTables(compiled *schema.Schema) *schema.Schema {
 	staleIDs := slices.Concat(r.StaleExpiries.PrimaryIDs, r.listEarlyExtensions())
@@ -128,10 +159,10 @@ func (c *Catalog) renewRowProtection(stale *staleExpiries) error {
 // protectExpiredRows keeps storage, for duration, from removing the rows that expire before the rewrite of stale has extended them.
 func (c *Catalog) protectExpiredRows(stale *staleExpiries, duration time.Duration) error {
 	protector, isProtector := c.Store.(changelog.Protector)
-	if !isProtector || len(stale.ExtensionTimes) == 0 {
+	timestamp := stale.getFirstExtensionTime()
+	if !isProtector || timestamp == 0 {
 		return nil
 	}
-	timestamp := slices.Min(slices.Collect(maps.Values(stale.ExtensionTimes)))
 	protection := &wire.SnapshotProtection{Id: timestamp}
 	if duration > 0 {
 		protection.Timestamp, protection.Expiry = timestamp, c.Store.GetNewestStamp().Timestamp+kv.Timestamp(duration.Microseconds())

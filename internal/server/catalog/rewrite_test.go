@@ -216,3 +216,15 @@ func TestLongerLifetimeOfAnEarlierReleaseIsAbandoned(t *testing.T) {
 		require.ErrorContains(t, c.deploy("3h id", false), "a server of an earlier release began this deploy")
 	})
 }
+
+func TestSecondExtensionDuringARewriteIsRefused(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1200, 0)
+	require.NoError(t, c.deployWithHook("2h", func() {
+		require.ErrorContains(t, c.deploy("3h", false), "still getting the longer lifetime")
+		extensionTime, err := catalog.ReadExtensionTime(c.store, c.store.GetNewestStamp())
+		require.NoError(t, err)
+		require.NotZero(t, extensionTime)
+	}))
+	require.NoError(t, c.deploy("3h", false))
+}

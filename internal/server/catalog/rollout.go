@@ -155,6 +155,9 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err := r.planExtensions(&stored.Active, &next); err != nil {
 		return err
 	}
+	if err := stored.checkNoSecondExtension(&next); err != nil {
+		return err
+	}
 	r.awaitsRewrite = next.DefersExtensions
 	r.planned, r.deployed = next, next.TypeScript
 	if r.bundle == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,11 @@ func TestSearchOfManyTermsChecksThemAll(t *testing.T) {
 		node.MustCall(t, "items:put", fmt.Sprintf(`{"id":%d,"rate":0,"note":%q}`, id, strings.ReplaceAll(address, omitted, "")))
 	}
 	require.Equal(t, "1", node.MustCall(t, "items:count", fmt.Sprintf(`{"Text":%q}`, address)))
+}
+
+func TestRebuildThatARestoreCancelsStartsAgain(t *testing.T) {
+	c := newCluster(t)
+	node, restoring := c.startWithFirstTerms(trademarkedNote), sync.OnceFunc(c.recordRestore)
+	catalogtest.Start(t, catalog.Config{Store: hookedStore{c.store, restoring}, LoadBundle: loadSearchBundle})
+	c.waitUntil(func() bool { return node.MustCall(t, "items:count", trademarkSearch) == "1" })
 }

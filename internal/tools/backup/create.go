@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/variablestore"
 )
@@ -24,12 +25,13 @@ import (
 // creation is one run of Create.
 type creation struct {
 	Options
-	client      *kvclient.Client
-	location    Location
-	stamp       kv.Stamp
-	id          uint64 // in the names of the chunks
-	plan        *plan  // nil until the key space is divided
-	isResumable bool   // so a failure keeps its versions for a while
+	client        *kvclient.Client
+	location      Location
+	stamp         kv.Stamp
+	id            uint64       // in the names of the chunks
+	plan          *plan        // nil until the key space is divided
+	isResumable   bool         // so a failure keeps its versions for a while
+	extensionTime kv.Timestamp // see Manifest
 	// These are set only for the full backup of an archive. checkHistory precedes its manifest.
 	identity     archiveIdentity
 	checkHistory func() error
@@ -73,13 +75,21 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	if c.plan != nil && c.plan.ClusterID != status.Info.ClusterId {
 		return nil, fmt.Errorf("the interrupted backup in %v is that of another cluster; choose a new location", location)
 	}
-	stopProtection, err := client.StartProtection(c.stamp.Timestamp, c.getTimeout())
+	if status.Info.GetIsClockGuarded() {
+		if err := c.retryRequest(ctx, func(time.Duration) (err error) {
+			c.extensionTime, err = catalog.ReadExtensionTime(client, c.stamp)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	stopProtection, err := client.StartProtection(cmp.Or(c.extensionTime, c.stamp.Timestamp), c.getTimeout())
 	if err != nil {
 		return nil, err
 	}
 	defer func() { stopProtection(c.isResumable && c.plan != nil && err != nil) }()
 
-	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion, archiveIdentity: c.identity}
+	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion, ExtensionTime: c.extensionTime, archiveIdentity: c.identity}
 	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
 	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
 	c.scaleConcurrency(status, backupRangesPerStore)
@@ -198,7 +208,7 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 	for span.Start != nil {
 		var results []kv.ReadResult
 		if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
-			results, err = c.client.Read(c.stamp, []kv.ReadRange{{Span: span, IsBackground: true}}, timeout)
+			results, err = c.client.Read(c.stamp, []kv.ReadRange{{Span: span, IsBackground: true, IncludesExpired: c.extensionTime != 0}}, timeout)
 			return err
 		}); err != nil {
 			return nil, fmt.Errorf("read at timestamp %d: %w", c.stamp.Timestamp, err)
@@ -206,6 +216,9 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 		for _, pair := range results[0].Pairs {
 			if variablestore.Span.Contains(pair.Key) || keyspace.ClusterState.Contains(pair.Key) {
 				continue // addVariables copies the former
+			}
+			if kv.IsExpired(pair.Key, pair.Value, c.extensionTime) {
+				continue
 			}
 			if err := writer.addPair(ctx, pair); err != nil {
 				return nil, err

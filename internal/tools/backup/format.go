@@ -46,6 +46,8 @@ type Manifest struct {
 	Variables    *Variables `json:"variables,omitempty"` // nil if there are none
 	// MinClusterVersion is the cluster version that the contents need, or 0.
 	MinClusterVersion clusterversion.Version `json:"minClusterVersion,omitempty"`
+	// ExtensionTime is the result of catalog.ReadExtensionTime. The chunks then also have the values that have expired since.
+	ExtensionTime kv.Timestamp `json:"extensionTime,omitempty"`
 	archiveIdentity
 	// LogSegmentCount is set by Verify and Restore, if so many segments of a continuous backup lead from Chunks to Timestamp.
 	LogSegmentCount int `json:"-"`

@@ -164,7 +164,7 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
-	if err := r.protectState(manifest, unfinishedPause); err != nil {
+	if err := r.protectState(point, unfinishedPause); err != nil {
 		return err
 	}
 	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
@@ -195,11 +195,12 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 	if err := r.replayLog(ctx, point); err != nil {
 		return err
 	}
-	return r.finish(ctx, manifest)
+	return r.finish(ctx, point)
 }
 
 // finish records the restore, pauses scheduled actions, keeps the restored state readable, and lets servers use the cluster.
-func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
+func (r *restoration) finish(ctx context.Context, point *restorePoint) error {
+	manifest := point.Manifest
 	end, err := r.client.GetFreshStamp(r.getTimeout())
 	if err != nil {
 		return err
@@ -209,7 +210,7 @@ func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 			return err
 		}
 	}
-	if err := r.protectState(manifest, cmp.Or(r.RemovalPause, DefaultRemovalPause)); err != nil {
+	if err := r.protectState(point, cmp.Or(r.RemovalPause, DefaultRemovalPause)); err != nil {
 		return err
 	}
 	record := keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}
@@ -220,12 +221,14 @@ func (r *restoration) finish(ctx context.Context, manifest *Manifest) error {
 }
 
 // protectState keeps the restored rows, also the expired ones, for duration from now. It replaces the protection of any earlier call or run.
-func (r *restoration) protectState(manifest *Manifest, duration time.Duration) error {
+func (r *restoration) protectState(point *restorePoint, duration time.Duration) error {
 	now, err := r.client.GetFreshStamp(r.getTimeout())
 	if err != nil {
 		return err
 	}
-	protection := &wire.SnapshotProtection{Id: manifest.Timestamp, Timestamp: manifest.Timestamp, Expiry: now.Timestamp + kv.Timestamp(duration.Microseconds())}
+	// A longer lifetime may yet extend any row that was live in the full backup.
+	oldest := cmp.Or(point.ExtensionTime, point.fullTimestamp)
+	protection := &wire.SnapshotProtection{Id: point.Timestamp, Timestamp: oldest, Expiry: now.Timestamp + kv.Timestamp(duration.Microseconds())}
 	return r.client.SetSnapshotProtection(protection, r.getTimeout())
 }
 

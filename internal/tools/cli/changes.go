@@ -31,7 +31,7 @@ func newChangesCommand() *cobra.Command {
 		Short: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted",
 		Long: "Print every transaction's changes as JSON Lines, in timestamp order, until interrupted.\n\n" +
 			"To resume, pass the \"timestamp\" or \"resolved\" of the last line that you have processed as --from, and its \"cluster\" as --cluster.",
-		Example: "  readset changes --table loads\n  readset changes --from 1893456000000000 --cluster 5f0c9a7d31e2b846",
+		Example: "  readset changes --table loads\n  readset changes --from 1893456000000000 --cluster 5f0c9a7d31e2b846-90d4e1c2a7b3f658",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			target, err := flags.resolve()
