@@ -43,8 +43,8 @@ From a reading of both tiers. "New" marks what this change has bounded.
 |---|---|
 | Prepares and reservations in mailboxes | Four times the limit of transactions, and eight times for small messages. New |
 | Transactions and reservations at a leader, with their locks | The limit of transactions, once for those up to 64 KiB and once for the others. New |
-| Recent commits | 128 MiB, or an eighth of the budget without the cache. New: enforced after each 2 MiB |
-| The Raft log in memory | A checkpoint after 64 MiB |
+| Recent commits | 128 MiB, or a 16th of the budget without the cache. New: scaled, and enforced after each 2 MiB |
+| The Raft log in memory | Two checkpoints, each after 64 MiB or a 32nd of that. New: scaled |
 
 These have a limit, but no budget counts their sum:
 
@@ -53,6 +53,7 @@ These have a limit, but no budget counts their sum:
 | The first 512 KiB of a run, and a commit that needs under 128 KiB | The admission window |
 | One value on its way out of a VM, such as a result before the gateway charges it | 64 MiB for JSON, and the VM's heap for a string |
 | What a Go function allocates itself | None |
+| The batches of an index build, which bypass the cache | 32 at a time, each with about 4 MiB of writes and one page of rows |
 | Prepares and appends at a follower | The limits of its leaders, and 8 MiB in flight for each region. The divisor of 32 assumes that leaders are balanced |
 | Frames that wait for a slow peer, such as replies to reads | 64 MiB for each connection, and 128 MiB of appends for each peer |
 | Reads that wait in a region | 16,384 |
@@ -71,13 +72,20 @@ After the change, every call of those runs committed or got `overloaded`.
 `TestMemoryBudget` now ends with 64 callers of mutations, 16 of queries and 16 of actions, of 10 to 12 MB each. They read their replies late, and run beside an index build, an export and a backup, with full caches.
 A process's peak is what a hard limit would have had to allow, apart from the kernel's buffers; the runs had no such limit.
 
-| Build | Three stores | Server | Large mutations committed, of those sent in about 50 s |
+| Build | Three stores | Server | Large mutations committed, of those sent |
 |---|---|---|---|
-| No cgo, with a margin of a tenth | 911, 910, 1,004 | 965 | 3 of 598 |
-| No cgo | 862, 962, 968 | 914 | 3 of 699 |
-| cgo | 888, 898, 897 | 980 | 1 of 629 |
+| With the reservations | 911, 910, 1,004 | 965 | 3 of 598 |
+| And a margin of 160 MiB for the collector | 862, 962, 968 | 914 | 3 of 699 |
+| The same, at a load of 160 | 965, 996, 1,009 | 891 | 2 of 1,978 |
+| The same, with a trace of the collector | 857, 988, 862 | 895 | 4 of 824 |
+| The same, with cgo | 888, 898, 897 | 980 | 1 of 629 |
+| And earlier checkpoints and fewer recent commits | 856, 864, 880 | 910 | 5 of 724 |
+| The same | 855, 863, 860 | 899 | 2 of 760 |
 
-The other mutations got `overloaded`, and all bulk jobs succeeded.
+All bulk jobs succeeded. The other mutations got `overloaded`, except 21 `unavailable` and one `outcome_unknown` at the load of 160.
+
+I had taken the peaks of storage for the collector's overshoot, and the larger margin barely lowered them. The trace showed up to 864 MiB of *live* heap at the leader: its cache of 512 MiB, and by the
+profile and the code, the Raft entries of two checkpoints and the recent commits. With both scaled to the budget, the live heap peaked at 729 MiB during the import.
 
 ## Cost
 

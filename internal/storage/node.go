@@ -32,9 +32,6 @@ import (
 const (
 	// positionSaveTicks is how long a position heard from a peer may stay unsynced on an idle node.
 	positionSaveTicks = int(100 * time.Millisecond / peer.TickInterval)
-	// checkpointBytes is the growth of the write-ahead log that starts a checkpoint early. It bounds the entries in memory,
-	// and the time that a restart takes.
-	checkpointBytes = 64 << 20
 	// A read of the disk that takes slowReadTime makes the disk count as slow.
 	slowReadTime = 300 * time.Millisecond
 	// A blocked region prevents checkpoints, so after stallTime the node is silent, and its write-ahead log stops growing.
@@ -236,7 +233,7 @@ func (n *Node) runTicker() error {
 func (n *Node) runCheckpoints() error {
 	log, d := n.Engine.GetLog(), disk.New(n.Engine)
 	for {
-		dueTime, dueByteCount := n.Host.Now()+n.Tuning.CheckpointInterval, n.WAL.GetByteCount()+checkpointBytes
+		dueTime, dueByteCount := n.Host.Now()+n.Tuning.CheckpointInterval, n.WAL.GetByteCount()+n.Tuning.CheckpointBytes
 		for n.Host.Now() < dueTime && n.WAL.GetByteCount() < dueByteCount {
 			if n.checkpointSignal.Wait(min(n.Tuning.CheckpointInterval, time.Second/4)); n.isStopping.Load() {
 				return nil

@@ -21,5 +21,5 @@ Peak MiB of `TestMemoryBudget` on 3 cores, which compilers and other tests share
 
 Each run's highest peak came during the import. The collector's limit is [soft](../memory-budget.md#cost), and its margin is a tenth of the budget. A collection that waits for CPU probably lets the writes overrun that margin; this was not traced.
 
-The overshoot was at most 119 MiB above the collector's limit. It follows the rate of allocation and not the budget, so the margin is now at least 160 MiB (`TestSmallBudgetHasALargerMargin`).
-A process with 1 GiB thus collects from 864 MiB instead of 922. [The memory of writes](../memory-of-writes.md) has the peaks since.
+That guess was mostly wrong: a later trace showed live data at the collector's limit. A small node now takes checkpoints earlier and keeps fewer recent commits (`TestSmallNodeKeepsFewerRecentWrites`), and the margin is at least
+160 MiB (`TestSmallBudgetHasALargerMargin`). Its peak was then 880 MiB; [the memory of writes](../memory-of-writes.md#measurements) has the runs.

@@ -93,6 +93,9 @@ type Tuning struct {
 	// CheckpointInterval is the longest time between two checkpoints. Applied entries stay in the Raft log for one more
 	// while every replica is live.
 	CheckpointInterval time.Duration
+	// CheckpointBytes of write-ahead log start a checkpoint earlier. That bounds the time of a restart, and the entries in memory, which
+	// stay there for two checkpoints.
+	CheckpointBytes int
 	// SweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
 	SweepStepCount int
 	// MinRangeDeletionCount is the number of adjacent versions from which a sweep deletes their range. Each such deletion slows reads until a flush.
@@ -126,14 +129,15 @@ type Tuning struct {
 	Placement         placement.Options
 }
 
-const defaultMaxHistoryBytes = 128 << 20
+const defaultMaxHistoryBytes, defaultCheckpointBytes = 128 << 20, 64 << 20
 
 // FitToMemory sets the limits that depend on spareBytes, the memory of the node beside its block cache.
 func (t *Tuning) FitToMemory(spareBytes int) {
 	// A node also follows about two transactions for each that it leads, and has up to four copies of each: as a message, in the
 	// Raft log, in a buffer of the write-ahead log and in a batch of the engine.
 	t.MaxTransactionMemoryBytes = spareBytes / 32
-	t.MaxHistoryBytes = min(defaultMaxHistoryBytes, spareBytes/8)
+	t.MaxHistoryBytes = min(defaultMaxHistoryBytes, spareBytes/16)
+	t.CheckpointBytes = min(defaultCheckpointBytes, spareBytes/32)
 }
 
 // WithDefaults replaces the zero values.
@@ -151,6 +155,7 @@ func (t Tuning) WithDefaults() Tuning {
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 256<<20)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, defaultCheckpointBytes)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotPieceBytes = cmp.Or(t.SnapshotPieceBytes, 64<<20)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)

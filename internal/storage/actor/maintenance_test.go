@@ -26,3 +26,15 @@ func TestHistoryIsTrimmedBetweenTwoMaintenances(t *testing.T) {
 	}
 	require.Greater(t, state.History.GetByteCount(), maxHistoryBytes/4)
 }
+
+func TestSmallNodeKeepsFewerRecentWrites(t *testing.T) {
+	const spareBytes = 512 << 20
+	var small, large Tuning
+	small.FitToMemory(spareBytes)
+	small = small.WithDefaults()
+	require.LessOrEqual(t, small.MaxHistoryBytes+2*small.CheckpointBytes, spareBytes/8)
+
+	large.FitToMemory(8 * spareBytes)
+	require.Equal(t, defaultMaxHistoryBytes, large.MaxHistoryBytes)
+	require.Equal(t, defaultCheckpointBytes, large.CheckpointBytes)
+}
