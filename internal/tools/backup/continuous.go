@@ -68,21 +68,18 @@ type continuousBackup struct {
 }
 
 // RunContinuous writes a cluster's commits to an archive until ctx ends, with a full backup from time to time. It continues
-// where an earlier call ended, on any machine. Once it has started, it logs and retries every failure.
+// where an earlier call ended, on any machine. It waits for storage, and once it has started, it logs and retries every failure.
 func RunContinuous(ctx context.Context, client *kvclient.Client, location Location, options ContinuousOptions) error {
 	b := &continuousBackup{ContinuousOptions: options, client: client, location: location, logStarted: make(chan struct{}, 1)}
 	b.completeTime.Store(new(time.Now()))
 	if err := checkVariablesKey(options.VariablesKey); err != nil {
 		return err
 	}
-	if err := b.checkHistoryIsExact(ctx); err != nil {
-		return err
+	log, err := b.openLog(ctx)
+	for ; isTransient(err) && ctx.Err() == nil; log, err = b.openLog(ctx) {
+		b.Logger.Error("the start has failed, and will be retried", "error", err)
 	}
-	if err := b.openArchive(ctx); err != nil {
-		return err
-	}
-	log := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: b.identity.HoldID, Margin: holdMargin}}
-	if err := log.resume(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	if options.Registerer != nil {
@@ -95,6 +92,18 @@ func RunContinuous(ctx context.Context, client *kvclient.Client, location Locati
 	b.repeatStep(ctx, "the full backup or the removal of old files", min(b.FullInterval, maintenanceInterval), b.logStarted, b.maintainArchive)
 	tasks.Wait()
 	return nil
+}
+
+// openLog returns a transient error only after it has waited for storage.
+func (b *continuousBackup) openLog(ctx context.Context) (*logWriter, error) {
+	if err := b.checkHistoryIsExact(ctx); err != nil {
+		return nil, err
+	}
+	if err := b.openArchive(ctx); err != nil {
+		return nil, err
+	}
+	log := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: b.client, ID: b.identity.HoldID, Margin: holdMargin}}
+	return log, log.resume(ctx)
 }
 
 // repeatStep starts step once in each interval, and after each signal. After a failure it backs off, up to a minute.

@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/server/variablestore"
+	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -29,11 +30,8 @@ type steppedBackup struct {
 func openSteppedBackup(t *testing.T, client *kvclient.Client, location Location) (*steppedBackup, error) {
 	options := ContinuousOptions{Options: Options{VariablesKey: archiveKey}, Retention: time.Hour, FullInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
 	b := &continuousBackup{ContinuousOptions: options, client: client, location: location}
-	if err := b.openArchive(t.Context()); err != nil {
-		return nil, err
-	}
-	writer := &logWriter{continuousBackup: b, hold: changelog.Hold{Protector: client, ID: b.identity.HoldID, Margin: holdMargin}}
-	return &steppedBackup{writer, t}, writer.resume(t.Context())
+	writer, err := b.openLog(t.Context())
+	return &steppedBackup{writer, t}, err
 }
 
 // startSteppedBackup returns once there is a full backup.
@@ -309,4 +307,50 @@ func TestTimeOfDayIsRefusedWhereTimestampsWereBehind(t *testing.T) {
 	require.NoError(t, checkTimeOfDay(segments[:1], 5*secondMicros))
 	require.ErrorContains(t, checkTimeOfDay(segments, 75*secondMicros), "1m0s behind the clocks, so later commits have lower timestamps; pass a timestamp instead, which for that time is about 15000000")
 	require.NoError(t, checkTimeOfDay(segments, 80*secondMicros))
+}
+
+// signalingWriter sends each write, unless an earlier one is still unread.
+type signalingWriter chan string
+
+func (w signalingWriter) Write(line []byte) (int, error) {
+	select {
+	case w <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func TestContinuousBackupThatStartsDuringAnOutageWaits(t *testing.T) {
+	t.Parallel()
+	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir()})
+	require.NoError(t, err)
+	client, err := nodes.NewClient(nil)
+	require.NoError(t, errors.Join(err, nodes.Stop()))
+	defer client.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	lines, ended := make(signalingWriter, 1), make(chan error, 1)
+	options := ContinuousOptions{Options: Options{Timeout: 20 * time.Millisecond}, Logger: slog.New(slog.NewTextHandler(lines, nil))}
+	go func() { ended <- RunContinuous(ctx, client, directory(t.TempDir()), options) }()
+	select {
+	case err := <-ended:
+		require.Fail(t, "the backup has ended", "%v", err)
+	case line := <-lines:
+		require.Contains(t, line, "will be retried")
+	}
+	stop()
+	<-ended
+}
+
+func TestKnownIssueRequestIDInTheFutureBlocksTheRestoreOfALog(t *testing.T) {
+	t.Parallel()
+	source, location := startEmptyCluster(t), directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	require.NoError(t, commitRequest(t, source, time.Hour))
+	b.logPairs(newRow("v"))
+	_, violation := Restore(t.Context(), startEmptyCluster(t), location, Options{})
+	if violation != nil {
+		require.ErrorContains(t, violation, "--allow-repeated-requests")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

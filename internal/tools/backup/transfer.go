@@ -113,14 +113,16 @@ func (o Options) runPhase(
 	})
 }
 
+func isTransient(err error) bool {
+	return errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown)
+}
+
 // retryRequest repeats an idempotent request while the cluster is busy or failing over. Each attempt
 // is short, so that the end of ctx is noticed.
 func (o Options) retryRequest(ctx context.Context, attempt func(timeout time.Duration) error) error {
 	for deadline := time.Now().Add(o.getTimeout()); ctx.Err() == nil; time.Sleep(retryDelay) {
 		err := attempt(min(o.getTimeout(), 10*time.Second))
-		isTransient := errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) ||
-			errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown)
-		if !isTransient || time.Now().After(deadline) {
+		if !isTransient(err) || time.Now().After(deadline) {
 			return err
 		}
 	}
