@@ -44,7 +44,7 @@ test-quick:
 # SERIAL_JAVASCRIPT are long comparisons that use one VM at a time, on one goroutine; test-go runs them.
 # Of the released data, which is tested serially, only that of the previous release is opened here.
 # Reports go to files, since tests kill the nodes that they start.
-SERIAL_JAVASCRIPT := Match(es)?Node|TestGeneratedPatches|TestBundleStoresALibraryOnce|TestLoopsThatKeepNothing
+SERIAL_JAVASCRIPT := Match(es)?Node|TestGeneratedPatches|TestBundleStoresALibraryOnce|TestLoopsThatKeepNothing|TestKnownIssueOversizedResult
 test-race: SKIPPED := $(SERIAL_JAVASCRIPT)|DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
 test-race: node_modules/.package-lock.json
 	rm -rf bin/races && mkdir -p bin/races
