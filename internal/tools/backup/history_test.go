@@ -339,7 +339,7 @@ func TestContinuousBackupThatStartsDuringAnOutageWaits(t *testing.T) {
 		require.Contains(t, line, "will be retried")
 	}
 	stop()
-	<-ended
+	require.Error(t, <-ended)
 }
 
 func TestKnownIssueRequestIDInTheFutureBlocksTheRestoreOfALog(t *testing.T) {
