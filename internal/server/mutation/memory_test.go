@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // largeCommitBytes is the memory of one call of "writeLarge". Its rows share one value, so that the test does not allocate that much.
@@ -101,5 +103,28 @@ func TestTransactRetriesWhileStorageIsOverloaded(t *testing.T) {
 		require.Error(t, err)
 		_, err = f.transactor.Transact(testTimeout, write)
 		require.NoError(t, err)
+	})
+}
+
+func TestKnownIssueLargeQueriesGetLargeMutationsRefused(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		addLargeMutation(f)
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		for range 64 { // they end within a second
+			queries.Go(func() {
+				snapshot := f.transactor.cache.NewSnapshot()
+				snapshot.Begin(cache.Options{At: f.store.GetNewestStamp(), Timeout: testTimeout, IsQuery: true})
+				defer snapshot.End()
+				assert.NoError(t, snapshot.ReserveMemory(largeCommitBytes))
+				time.Sleep(100 * time.Millisecond)
+			})
+		}
+		synctest.Wait()
+		_, violation := f.Execute(newRequest("writeLarge", "row"), testTimeout)
+		if violation != nil {
+			require.Equal(t, errorcode.Overloaded, toFailure(violation).Code)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
