@@ -13,8 +13,13 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
-// connectionPollInterval is how often an action that waits for a connection looks for one.
-const connectionPollInterval = 10 * time.Millisecond
+const (
+	// connectionPollInterval is how often an action that waits for a connection looks for one.
+	connectionPollInterval = 10 * time.Millisecond
+	// silentAnswerTimeout is how long an action awaits the answer of a server that the Client has left for its silence. The silence
+	// may be a short outage of the link, and a repeated request cannot get the result of an action that has started.
+	silentAnswerTimeout = 10 * time.Second
+)
 
 // RunAction runs an action at most once, and returns its JSON result. It waits for a connection, and sends the call to that
 // server over HTTP. It repeats only a request that has not started the action. If the action may have started but its answer
@@ -52,7 +57,7 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 			return nil, err
 		}
 		a.call.RequestID = cmp.Or(a.call.RequestID, current.serverClock.newRequestID())
-		response, err := a.send(ctx, current.server, token)
+		response, err := a.send(ctx, current, token)
 		if a.hasCallerChanged() { // the answer is for the previous caller
 			a.isInDoubt = true
 			return nil, newCallerChangeError()
@@ -79,7 +84,7 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, token string, err error) {
 	for c := a.client; ctx.Err() == nil; _ = sleep(ctx, connectionPollInterval) {
 		c.mutex.Lock()
-		current, caller := c.connection, c.identity
+		current, caller := c.getOpenConnection(), c.identity
 		if current != nil && current.serverClock.isOutdated() {
 			current.close(errClockStep)
 			current = nil
@@ -105,12 +110,15 @@ func (a *actionCall) hasCallerChanged() bool {
 }
 
 // send returns an error unless a server has answered.
-func (a *actionCall) send(ctx context.Context, target server, token string) (response protocol.Response, _ error) {
+func (a *actionCall) send(ctx context.Context, current *connection, token string) (response protocol.Response, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.actionLifetime, cancel)()
 	body, err := json.Marshal(a.call)
 	if err != nil {
 		return response, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.parseURL().JoinPath(protocol.ActionPath).String(), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, current.server.parseURL().JoinPath(protocol.ActionPath).String(), bytes.NewReader(body))
 	if err != nil {
 		return response, err
 	}

@@ -142,6 +142,14 @@ func (c *Client) Close() {
 	}
 }
 
+// getOpenConnection also returns nil for a connection that is closed, but that its reader has yet to detach. The caller holds the mutex.
+func (c *Client) getOpenConnection() *connection {
+	if c.connection == nil || c.connection.closeCause != nil {
+		return nil
+	}
+	return c.connection
+}
+
 // send queues a line if there is a connection. Otherwise the next connection rebuilds the line
 // from the subscription or request. The caller holds the mutex.
 func (c *Client) send(line *protocol.Request) {

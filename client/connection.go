@@ -35,6 +35,8 @@ type connection struct {
 	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc
+	actionLifetime       context.Context // of the actions' HTTP requests; it ends only after errSilent
+	cancelActions        context.CancelFunc
 	unread               []byte          // of dialedSocket.received; only the reader uses it
 	lastPingTime         time.Time       // only the reader uses it
 	moveRace             context.Context // ends when the next move may start a race; only the reader uses it
@@ -76,6 +78,10 @@ func (c *connection) close(cause error) {
 		if timer != nil {
 			timer.Stop()
 		}
+	}
+	if errors.Is(cause, errSilent) {
+		go c.client.actionTransport.CloseIdleConnections() // they share the path or the server
+		time.AfterFunc(silentAnswerTimeout, c.cancelActions)
 	}
 	status, isFrameError := protocol.GetCloseStatus(cause)
 	switch {

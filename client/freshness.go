@@ -38,7 +38,7 @@ func (s *Subscription) isStaleAt(now int64) bool {
 
 // getExpiry returns the time from which the newest value that has arrived is stale.
 func (s *Subscription) getExpiry() int64 {
-	if !s.isLeased || s.client.connection == nil {
+	if !s.isLeased || s.client.getOpenConnection() == nil {
 		return expired
 	}
 	return s.client.connection.lease.getExpiry()

@@ -118,6 +118,7 @@ func (c *Client) runConnection(ctx context.Context, dialed *dialedSocket, token 
 		serverClock: serverClock{dialTime: dialed.dialTime, helloMillis: dialed.hello.WallClockMillis},
 	}
 	current.lifetime, current.cancel = context.WithCancel(ctx)
+	current.actionLifetime, current.cancelActions = context.WithCancel(context.Background())
 	c.setHomeRules(dialed.hello.Homes)
 	c.attachConnection(current, token)
 	err := protocol.ReadLines(current, ws.StateClientSide, maxResponseBytes, current)

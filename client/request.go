@@ -30,6 +30,7 @@ type Result struct {
 type request struct {
 	line         protocol.Request // every attempt repeats its RequestID
 	onDone       func(Result, error)
+	isBlocking   bool            // onDone only wakes the caller, so it neither waits for callbacks nor releases the mutex
 	ctx          context.Context // of the call
 	stopWatching func() bool
 	isInFlight   bool
@@ -67,7 +68,8 @@ func (c *Client) MutateWithRequestID(ctx context.Context, functionName string, a
 // MutateAsync is Mutate without blocking. It calls onDone exactly once: as a callback of the Client
 // for a reply, and on any goroutine for a local failure such as the end of ctx.
 func (c *Client) MutateAsync(ctx context.Context, functionName string, arguments any, onDone func(Result, error)) {
-	if err := c.startRequest(ctx, protocol.Request{Type: protocol.TypeMutation}, functionName, arguments, onDone); err != nil {
+	pending := &request{line: protocol.Request{Type: protocol.TypeMutation}, ctx: ctx, onDone: onDone}
+	if err := c.startRequest(pending, functionName, arguments); err != nil {
 		onDone(Result{}, err)
 	}
 }
@@ -75,21 +77,23 @@ func (c *Client) MutateAsync(ctx context.Context, functionName string, arguments
 func (c *Client) waitForReply(ctx context.Context, line protocol.Request, functionName string, arguments any) (Result, error) {
 	var result Result
 	done := make(chan error, 1)
-	err := c.startRequest(ctx, line, functionName, arguments, func(reply Result, err error) {
+	onDone := func(reply Result, err error) {
 		result = reply
 		done <- err
-	})
+	}
+	err := c.startRequest(&request{line: line, ctx: ctx, onDone: onDone, isBlocking: true}, functionName, arguments)
 	if err == nil {
 		err = <-done
 	}
 	return result, err
 }
 
-func (c *Client) startRequest(ctx context.Context, line protocol.Request, functionName string, arguments any, onDone func(Result, error)) (err error) {
+func (c *Client) startRequest(pending *request, functionName string, arguments any) (err error) {
+	ctx, line := pending.ctx, &pending.line
 	if line.Call, err = encodeCall(functionName, arguments); err != nil {
 		return err
 	}
-	pending := &request{line: line, onDone: onDone, ctx: ctx, hasCallerID: line.RequestID != ""}
+	pending.hasCallerID = line.RequestID != ""
 	if err = ctx.Err(); err != nil {
 		return pending.describeAbort(err)
 	}
@@ -103,8 +107,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	}
 	pending.needsID = line.Type == protocol.TypeMutation && line.RequestID == ""
 	c.lastID++
-	line.ID = c.lastID
-	pending.line, pending.identity = line, c.identity
+	line.ID, pending.identity = c.lastID, c.identity
 	pending.stopWatching = context.AfterFunc(ctx, func() { c.abandonRequest(pending, ctx.Err()) })
 	c.requests[line.ID] = pending
 	c.sendRequest(pending)
@@ -114,7 +117,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 // sendRequest starts an attempt unless one is in flight, or it must wait for the next connection or for a slot.
 // The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
-	switch current := c.connection; {
+	switch current := c.getOpenConnection(); {
 	case current == nil || current.drainCause != nil || pending.isInFlight || pending.isRefused || c.requests[pending.line.ID] != pending:
 	case pending.ctx.Err() != nil: // abandonRequest is about to run, and an attempt would put the outcome in doubt
 	case *pending.identity != *c.identity:
@@ -152,8 +155,7 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	pending.isInFlight = false
 	if *pending.identity != *c.identity { // the answer is for the previous caller
 		pending.isInDoubt = true
-		c.removeRequest(pending)
-		c.queueCallback(callback{run: func() { pending.onDone(Result{}, pending.describeAbort(newCallerChangeError())) }})
+		c.finishRequest(pending, Result{}, pending.describeAbort(newCallerChangeError()))
 		return
 	}
 	result, failure := Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, response.Error
@@ -167,17 +169,24 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 		c.queueCallback(callback{run: func() { c.retryRequest(pending, failure, isInDoubt) }})
 		return
 	}
+	switch {
+	case failure == nil:
+		c.finishRequest(pending, result, nil)
+	case result.Timestamp != 0 || failure.Code == errorcode.RequestExpired || !pending.isInDoubt:
+		c.finishRequest(pending, result, failure)
+	default:
+		c.finishRequest(pending, result, pending.describeAbort(failure)) // the refusal of one attempt says nothing about another
+	}
+}
+
+// finishRequest requires the mutex. A blocking call bypasses the callback queue, where a callback may be waiting for its caller.
+func (c *Client) finishRequest(pending *request, result Result, err error) {
 	c.removeRequest(pending)
-	c.queueCallback(callback{run: func() {
-		switch {
-		case failure == nil:
-			pending.onDone(result, nil)
-		case result.Timestamp != 0 || failure.Code == errorcode.RequestExpired || !pending.isInDoubt:
-			pending.onDone(result, failure)
-		default:
-			pending.onDone(result, pending.describeAbort(failure)) // the refusal of one attempt says nothing about another
-		}
-	}})
+	if pending.isBlocking {
+		pending.onDone(result, err)
+		return
+	}
+	c.queueCallback(callback{run: func() { pending.onDone(result, err) }})
 }
 
 // retryRequest schedules another attempt, unless Options.ShouldRetry declines.

@@ -67,7 +67,8 @@ func TestAnswerDoesNotReachAnotherCaller(t *testing.T) {
 			token.Store("ann")
 			m.connect(Options{URLs: testURLs[:1], GetToken: func(context.Context) (string, error) { return token.Load().(string), nil }})
 			done := make(chan error, 1)
-			require.NoError(m.t, m.client.startRequest(context.Background(), protocol.Request{Type: requestType}, "m:f", nil, func(_ Result, err error) { done <- err }))
+			pending := &request{line: protocol.Request{Type: requestType}, ctx: context.Background(), onDone: func(_ Result, err error) { done <- err }}
+			require.NoError(m.t, m.client.startRequest(pending, "m:f", nil))
 			token.Store("bob")
 			m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: 1000})
 			m.advanceTime(time.Second)
@@ -128,5 +129,64 @@ func TestUnsentCallWithTheCallersRequestIDHasAnUnknownOutcome(t *testing.T) {
 		requireUnknown(ctx, context.DeadlineExceeded) // ctx has ended before the call
 		m.client.Close()
 		requireUnknown(context.Background(), ErrClosed)
+	})
+}
+
+func TestBlockingCallDoesNotWaitForCallbacks(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		server, unblocked := m.servers[testURLs[0]], make(chan struct{})
+		defer close(unblocked)
+		m.client.MutateAsync(context.Background(), "m:first", nil, func(Result, error) { <-unblocked })
+		done := make(chan error, 1)
+		go func() {
+			_, err := m.client.Mutate(context.Background(), "m:second", nil)
+			done <- err
+		}()
+		m.advanceTime(time.Millisecond)
+		for _, request := range server.requests {
+			m.send(protocol.Response{Type: protocol.TypeReply, ID: request.ID, Timestamp: 1, Value: []byte("null")})
+		}
+		require.Len(m.t, done, 1)
+		require.NoError(m.t, <-done)
+	})
+}
+
+// lateFailingSocket delays the end of the client's reader, as a busy machine does.
+type lateFailingSocket struct {
+	net.Conn
+	mayFail chan struct{}
+}
+
+func (s lateFailingSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if err != nil {
+		<-s.mayFail
+	}
+	return count, err
+}
+
+func TestCallsDirectlyAfterPauseWait(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		mayFail := make(chan struct{})
+		defer close(mayFail)
+		m.wrapSocket = func(socket net.Conn) net.Conn { return lateFailingSocket{socket, mayFail} }
+		m.connect(Options{URLs: testURLs[:1]})
+		m.client.Pause()
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		done := make(chan error, 2)
+		m.client.MutateAsync(ctx, "m:m", nil, func(_ Result, err error) { done <- err })
+		go func() {
+			_, err := m.client.RunAction(ctx, "m:a", nil)
+			done <- err
+		}()
+		m.advanceTime(2 * time.Second)
+		require.Equal(m.t, 1, m.servers[testURLs[0]].dialCount)
+		for range 2 {
+			err := <-done
+			require.ErrorIs(m.t, err, context.DeadlineExceeded)
+			require.NotErrorAs(m.t, err, new(*Error), "the outcome of an unsent call is certain")
+		}
 	})
 }

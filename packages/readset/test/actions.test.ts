@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { runAction } from "../src/client/actions";
+import { Simulation } from "./support/simulation";
 
 /** Runs an action whose requests get the error codes in turn, and aborts it once the last has been handled. */
 function runWithErrors(t: TestContext, ...codes: string[]): Promise<unknown> {
@@ -11,7 +12,8 @@ function runWithErrors(t: TestContext, ...codes: string[]): Promise<unknown> {
     return Promise.resolve(Response.json({ error }, { status: 400 }));
   });
   const findTarget = () => {
-    if (codes.length > 0) return { url: "http://server.invalid", token: "", timeMs: Date.now() };
+    if (codes.length > 0)
+      return { url: "http://server.invalid", token: "", timeMs: Date.now(), silence: new AbortController().signal };
     controller.abort();
     return undefined;
   };
@@ -24,4 +26,45 @@ test("an action is in doubt unless the record of its id confirms its last refusa
   await assert.rejects(runWithErrors(t, "unauthenticated"), { code: "outcome_unknown" });
   await assert.rejects(runWithErrors(t, "unavailable", "rate_limited"), { code: "rate_limited" });
   await assert.rejects(runWithErrors(t), { name: "AbortError" });
+});
+
+/** Starts an action on virtual time. Its requests end only when the test answers them, or when their signal aborts. */
+async function startActionInSimulation(t: TestContext) {
+  const requests: { url: string; body: unknown; sendValue(): void }[] = [];
+  t.mock.method(globalThis, "fetch", (url: string, { body, signal }: RequestInit) => {
+    return new Promise((resolve, reject) => {
+      requests.push({ url, body, sendValue: () => resolve(Response.json({ value: url })) });
+      signal!.addEventListener("abort", () => reject(new Error("aborted")));
+    });
+  });
+  const simulation = new Simulation(1, { retentionMs: Infinity });
+  simulation.openSession = () => ({ handleLine: () => undefined, close: () => undefined });
+  const urls = ["http://first.invalid", "http://second.invalid"];
+  const client = new (simulation.loadPage(new Map()).ReadsetClient)({ urls, shuffle: false, storage: null });
+  const reply = client.action("m:a", {});
+  await simulation.advanceTime(1000);
+  return { simulation, client, requests, reply };
+}
+
+test("an action is repeated with its id after its server falls silent", async (t) => {
+  const { simulation, requests, reply } = await startActionInSimulation(t);
+  simulation.silentSocketCount = 1;
+  await simulation.advanceTime(15_000);
+  assert.equal(requests.length, 2);
+  assert.equal(requests[1]!.body, requests[0]!.body);
+  requests[1]!.sendValue();
+  assert.equal((await reply).value, "http://second.invalid/v1/action");
+});
+
+test("an action keeps its answer across a lost connection or a short silence", async (t) => {
+  for (const isSilent of [false, true]) {
+    const { simulation, client, requests, reply } = await startActionInSimulation(t);
+    if (isSilent) simulation.silentSocketCount = 1;
+    else simulation.disconnectAll();
+    await simulation.advanceTime(isSilent ? 5000 : 30_000);
+    assert.deepEqual([requests.length, simulation.dialedUrls.length > 1], [1, true]);
+    requests[0]!.sendValue();
+    assert.equal((await reply).value, "http://first.invalid/v1/action");
+    client.close();
+  }
 });

@@ -5,6 +5,11 @@ import { createDatedRequestId, decodeError, type Call, type ErrorBody } from "./
 
 /** How often an action that waits for a connection looks for one. */
 const CONNECTION_POLL_MS = 25;
+/**
+ * How long an action awaits the answer of a server that the client has left for its silence. The silence may be a short
+ * outage of the link, and a repeated request cannot get the result of an action that has started.
+ */
+const SILENT_ANSWER_TIMEOUT_MS = 10_000;
 
 /** The server of the current connection, and the token that it has accepted. */
 export interface ActionTarget {
@@ -12,6 +17,8 @@ export interface ActionTarget {
   readonly token: string;
   /** The server's time of day. */
   readonly timeMs: number;
+  /** Aborts when the client leaves the server for its silence, and at no other end of the connection. */
+  readonly silence: AbortSignal;
 }
 
 export interface ActionCaller {
@@ -45,7 +52,7 @@ export async function runAction(
         continue;
       }
       requestId ??= createDatedRequestId(target.timeMs);
-      const answer = await sendRequest(target, JSON.stringify({ ...call, requestId }), lifetime.signal);
+      const answer = await sendRequestWithTimeout(target, JSON.stringify({ ...call, requestId }), lifetime.signal);
       // A change of the user aborts the call, whose answer must not reach the next user.
       while (!caller.isUserKnown() && !lifetime.signal.aborted) await sleep(CONNECTION_POLL_MS, lifetime.signal);
       isLastErrorUnconfirmed = answer?.error?.retryable === true || answer?.error?.code === "unauthenticated";
@@ -64,6 +71,22 @@ export async function runAction(
     throw new ReadsetError("outcome_unknown", message, { cause });
   } finally {
     for (const signal of signals) signal.removeEventListener("abort", abort);
+  }
+}
+
+/** Treats the answer as lost SILENT_ANSWER_TIMEOUT_MS after `target.silence` has aborted. */
+async function sendRequestWithTimeout(target: ActionTarget, body: string, signal: AbortSignal) {
+  const request = new AbortController();
+  const abort = () => request.abort();
+  const startTimeout = () => void sleep(SILENT_ANSWER_TIMEOUT_MS, request.signal).then(abort);
+  signal.addEventListener("abort", abort);
+  target.silence.addEventListener("abort", startTimeout);
+  try {
+    return await sendRequest(target, body, request.signal);
+  } finally {
+    signal.removeEventListener("abort", abort);
+    target.silence.removeEventListener("abort", startTimeout);
+    abort(); // clears the timer
   }
 }
 

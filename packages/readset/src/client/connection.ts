@@ -48,6 +48,8 @@ type TimerName = "reconnect" | "authentication" | "token" | "failback" | "lease"
 interface Attempt {
   /** Its end also closes the attempt's dials. */
   readonly lifetime: AbortController;
+  /** See `ActionTarget.silence`. */
+  readonly silence: AbortController;
   dialed?: DialedSocket;
   token: string;
   /** For the last token that the server has answered, unless that does not expire. */
@@ -109,7 +111,9 @@ export class Connection {
 
   get actionTarget(): ActionTarget | undefined {
     const timeMs = this.requireServerTimeMs();
-    return timeMs === undefined ? undefined : { url: this.url, token: this.#attempt!.token, timeMs };
+    if (timeMs === undefined) return undefined;
+    const { token, silence } = this.#attempt!;
+    return { url: this.url, token, timeMs, silence: silence.signal };
   }
 
   /**
@@ -201,6 +205,7 @@ export class Connection {
   async #connect(): Promise<void> {
     const attempt: Attempt = {
       lifetime: new AbortController(),
+      silence: new AbortController(),
       token: "",
       unsentText: "",
       lastKeepaliveMs: this.clock.readMs(),
@@ -348,8 +353,14 @@ export class Connection {
       heartbeatIntervalMs: attempt.dialed!.hello.heartbeatIntervalMs,
       sendPing: () => this.send({ type: "ping" }),
       listCandidates: () => this.#servers.listCandidates(this.#server),
-      leaveServer: (successor) => this.#reconnect(createSilenceError(), 0, successor),
-      giveUp: () => this.#failOver(attempt, createSilenceError()),
+      leaveServer: (successor) => {
+        attempt.silence.abort();
+        this.#reconnect(createSilenceError(), 0, successor);
+      },
+      giveUp: () => {
+        attempt.silence.abort();
+        this.#failOver(attempt, createSilenceError());
+      },
     });
     this.#listener.handleConnect();
   }

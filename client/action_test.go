@@ -1,0 +1,86 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+// actionRequest is an HTTP request that has no answer yet.
+type actionRequest struct {
+	address, body string
+	socket        net.Conn
+}
+
+func (r actionRequest) sendValue(t *testing.T) {
+	_, err := io.WriteString(r.socket, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 11\r\n\r\n{\"value\":1}")
+	require.NoError(t, err)
+}
+
+func (m *mockCluster) startAction() (requests chan actionRequest, done chan error) {
+	requests, done = make(chan actionRequest, 2), make(chan error, 1)
+	m.client.actionTransport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go func() {
+			request, err := http.ReadRequest(bufio.NewReader(remote))
+			if err == nil {
+				body, _ := io.ReadAll(request.Body) // the test compares it
+				requests <- actionRequest{address, string(body), remote}
+			}
+		}()
+		return local, nil
+	}
+	go func() {
+		_, err := m.client.RunAction(context.Background(), "m:a", nil)
+		done <- err
+	}()
+	m.advanceTime(time.Millisecond)
+	return requests, done
+}
+
+func TestActionIsRepeatedAfterItsServerFallsSilent(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:2]})
+		m.servers[testURLs[0]].delay = time.Minute
+		requests, done := m.startAction()
+		m.advanceTime(15 * time.Second)
+		require.Len(m.t, requests, 2)
+		first, second := <-requests, <-requests
+		require.Equal(m.t, testURLs[1], "http://"+second.address)
+		require.Equal(m.t, first.body, second.body)
+		second.sendValue(m.t)
+		require.NoError(m.t, <-done)
+	})
+}
+
+func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {
+	for _, leaveServer := range []func(m *mockCluster){
+		func(m *mockCluster) {
+			m.servers[testURLs[0]].delay = time.Minute
+			m.advanceTime(5 * time.Second)
+		},
+		func(m *mockCluster) {
+			m.send(protocol.Response{Type: protocol.TypeDrain})
+			m.servers[testURLs[0]].isDown = true
+			m.advanceTime(time.Minute)
+		},
+	} {
+		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs[:2]})
+			requests, done := m.startAction()
+			leaveServer(m)
+			require.Equal(m.t, testURLs[1], m.currentURL)
+			require.Len(m.t, requests, 1)
+			(<-requests).sendValue(m.t)
+			require.NoError(m.t, <-done)
+		})
+	}
+}
