@@ -304,8 +304,12 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 	if rules := c.takeHomeRules(); rules != nil {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHomes, Homes: rules})
 	}
-	c.queueResponse(&response)
 	isRefusal := response.Error != nil && response.Timestamp == 0
+	if request.Type == protocol.TypeQuery && !isRefusal && !c.canQueueQueryReply(&response) {
+		c.queueRefusal(request.Type, request.ID, errRepliesUnread) // after a dropped connection, the client would repeat all its queries
+	} else {
+		c.queueResponse(&response)
+	}
 	if request.Sequence == nil {
 		c.queueAnswersAndUnlock(isRefusal)
 		return

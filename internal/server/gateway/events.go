@@ -20,8 +20,11 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// retryEvent ends a stream that is moved. By default an EventSource would wait 3 s.
+// retryEvent ends a stream that is moved.
 const retryEvent = "retry: 250\n\n"
+
+// maxReconnectDelay bounds the random delay that each stream sets for its own loss. By default an EventSource would wait 3 s.
+const maxReconnectDelay = time.Second
 
 const (
 	eventsPath      = "/v1/subscribe"
@@ -192,9 +195,6 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		case <-e.changed:
 		case <-expired:
 		case <-heartbeat.C:
-			if hasStarted && (e.gateway.isRefusing.Load() || e.gateway.isIsolated.Load()) {
-				return
-			}
 			events, e.lease.isRenewalDue = []byte(": heartbeat\n\n"), true
 		case <-moved:
 			_ = writeWithTimeout(writer, []byte(retryEvent), timeouts.Write) // the stream ends in any case
@@ -222,6 +222,8 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		}
 		if !hasStarted {
 			hasStarted, moved = true, e.gateway.streamMoves
+			reconnectDelay := minRetryDelay + rand.N(maxReconnectDelay-minRetryDelay)
+			events = slices.Insert(events, 0, fmt.Appendf(nil, "retry: %d\n\n", reconnectDelay.Milliseconds())...)
 			writer.Header().Set("Content-Type", eventStreamType)
 			writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 		}

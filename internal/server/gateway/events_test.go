@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
@@ -19,4 +21,29 @@ func TestEventSourceGetsARetryableRefusalAsAnEvent(t *testing.T) {
 	require.Equal(t, errorcode.Unavailable, refusal.Error.Code)
 	require.True(t, refusal.IsEnded)
 	require.Zero(t, readEvent())
+}
+
+func TestEventStreamStartsWithAShortRetryDelay(t *testing.T) {
+	var delayMillis int
+	_, err := fmt.Fscanf(startServer(t, newStore()).openEventStream(), "retry: %d\n", &delayMillis)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, delayMillis, 250)
+	require.Less(t, delayMillis, 1000)
+}
+
+func TestUnavailableServerEndsStreamsWithLongLeases(t *testing.T) {
+	for name, makeUnavailable := range map[string]func(*testServer){
+		"refusing": func(s *testServer) { s.SetAccepting(false) },
+		"isolated": func(s *testServer) { s.SetIsolated(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, newStore())
+			readEvent := s.openEventsAt("/v1/subscribe?function=keys:get&maxStalenessMs=3600000")
+			require.Equal(t, protocol.TypeResult, readEvent().Type)
+			makeUnavailable(s)
+			for readEvent().Type != "" { // fails after testTimeout
+			}
+			s.waitForUsage(usage{})
+		})
+	}
 }

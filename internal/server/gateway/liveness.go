@@ -140,6 +140,9 @@ func (g *Gateway) monitorLiveness() {
 		if g.isEvicting() {
 			g.evictConnections(now)
 		}
+		if g.isRefusing.Load() || g.isIsolated.Load() {
+			g.endEventStreams(g.CountConnections())
+		}
 	}
 }
 

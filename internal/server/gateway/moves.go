@@ -107,14 +107,21 @@ func (g *Gateway) recordDeparture(c *connection) {
 
 // moveEventStreams ends up to count streams. Their clients cannot choose a server, but a load balancer may give them another.
 func (g *Gateway) moveEventStreams(count int) {
-	for range count {
+	if endedCount := g.endEventStreams(count); endedCount > 0 {
+		g.metrics.moveRequests.WithLabelValues("late").Add(float64(endedCount))
+	}
+}
+
+// endEventStreams ends up to maxCount streams, and skips those that are writing.
+func (g *Gateway) endEventStreams(maxCount int) (endedCount int) {
+	for ; endedCount < maxCount; endedCount++ {
 		select {
 		case g.streamMoves <- struct{}{}:
-			g.metrics.moveRequests.WithLabelValues("late").Inc()
 		default:
-			return
+			return endedCount
 		}
 	}
+	return endedCount
 }
 
 // newDrainLine names the servers that have room.

@@ -19,6 +19,8 @@ const (
 	maxBatchBytes = 64 << 10
 	// maxQueuedBytes bounds the unsent replies of a connection.
 	maxQueuedBytes = 64 << 20
+	// maxQueuedQueryBytes leaves part of maxQueuedBytes to refusals and to the replies of mutations.
+	maxQueuedQueryBytes = maxQueuedBytes * 3 / 4
 	// maxHeaderBytes is the longest header of an unmasked WebSocket frame.
 	maxHeaderBytes = 10
 	// staleChecksPerTimeout bounds how often a connection's dirty subscriptions are visited.
@@ -28,6 +30,9 @@ const (
 	// writePollInterval is the time between the writes of startPolledWrites.
 	writePollInterval = 10 * time.Millisecond
 )
+
+var errRepliesUnread = function.NewError(errorcode.Overloaded,
+	"this result and the connection's unsent replies exceed %d bytes; repeat the query after reading them", maxQueuedQueryBytes)
 
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
@@ -83,6 +88,11 @@ func (c *connection) queueResponse(response *protocol.Response) {
 	if response.Type == protocol.TypeAuthenticated || response.IsEnded {
 		c.orderedBytes = len(*lines)
 	}
+}
+
+// canQueueQueryReply accepts a reply of any size unless a backlog of replies precedes it.
+func (c *connection) canQueueQueryReply(reply *protocol.Response) bool {
+	return c.lines == nil || len(*c.lines) <= maxBatchBytes || len(*c.lines)+getPayloadBytes(reply) <= maxQueuedQueryBytes
 }
 
 // appendResponse closes the connection instead, if it has no memory for response. The client then

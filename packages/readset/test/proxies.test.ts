@@ -6,6 +6,7 @@ import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer as createHttpServer, type IncomingMessage } from "node:http";
+import { connect as connectHttp2, type Settings } from "node:http2";
 import { get, request as requestHttps } from "node:https";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir, userInfo } from "node:os";
@@ -270,6 +271,40 @@ describe("proxies", { skip }, () => {
       });
     }
   });
+
+  test("HAProxy offers no WebSockets over HTTP/2", async (t) => {
+    const session = connectHttp2(await startProxy(t, SETUPS[2]!), { ca: await readFile(certificateFile) });
+    const [settings] = (await once(session, "remoteSettings")) as [Settings];
+    session.destroy();
+    assert.equal(settings.enableConnectProtocol, false);
+  });
+
+  for (const setup of [SETUPS[0]!, SETUPS[2]!]) {
+    test(`${setup.name} ends only the silent event streams that have no lease`, { timeout: 45_000 }, async (t) => {
+      let unansweredCount = 0;
+      const server = createHttpServer(({ url }, response) => {
+        if (url === "/readyz") response.end();
+        else if (url!.includes("unanswered") && unansweredCount++ === 0) return;
+        else response.writeHead(200, { "X-Accel-Buffering": "no" }).write(": heartbeat\n\n");
+      }).listen(0, "127.0.0.1");
+      t.after(() => server.close().closeAllConnections());
+      await once(server, "listening");
+      const serverUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+      const url = await startProxy(t, setup, [serverUrl, serverUrl]);
+      const ca = await readFile(certificateFile);
+      async function openStream(path: string): Promise<IncomingMessage> {
+        const [response] = (await once(get(url + path, { ca, agent: false }), "response")) as [IncomingMessage];
+        assert.equal(response.statusCode, 200);
+        return response.on("error", () => undefined).resume();
+      }
+      const kept = [await openStream("/v1/subscribe?maxStalenessMs=60000"), await openStream("/http/slow")];
+      // An error status would close an EventSource permanently, so the proxy repeats an unanswered request.
+      const plain = await openStream("/v1/subscribe?function=unanswered");
+      await new Promise((resolve) => plain.once("close", resolve));
+      assert.ok(kept.every((stream) => !stream.closed));
+      for (const stream of kept) stream.destroy();
+    });
+  }
 
   // This test is the last, since the servers that it restarts end with it.
   test("WebSockets connect through nginx during and after a restart of each server in turn", async (t) => {

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/testing/knownissue"
+)
+
+func TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection(t *testing.T) {
+	const valueBytes = 512 << 10
+	const queryCount = 3 * maxQueuedBytes / valueBytes / 2
+	s := startServer(t, newStore())
+	s.write("a", `"`+strings.Repeat("x", valueBytes)+`"`)
+	slow := s.dial()
+	for index := range queryCount {
+		slow.send(fmt.Sprintf(`{"type":"query","id":%d,"function":"keys:get","args":{"key":"a"}}`, index+1))
+	}
+	slow.send(formatSubscribe(queryCount+1, "keys:get", "b"))
+	waitUntil(t, func() bool { // the server reads lines in order
+		current := s.limits.getServerUsage()
+		return s.countDisconnections("slow_reader") > 0 || current[resourceSubscriptions] == 1 && current[resourceRequests] == 0
+	})
+	require.Zero(t, s.countDisconnections("slow_reader"))
+	replyCount, refusalCount := 0, 0
+	for replyCount+refusalCount < queryCount {
+		response, err := slow.receive()
+		require.NoError(t, err)
+		switch response.Type {
+		case protocol.TypeReply:
+			replyCount++
+		case protocol.TypeError:
+			require.Equal(t, errorcode.Overloaded, response.Error.Code)
+			require.Zero(t, response.Timestamp, "a client does not retry an error with a timestamp")
+			refusalCount++
+		}
+	}
+	require.Positive(t, replyCount)
+	require.Positive(t, refusalCount)
+}
+
+// The socket stands for a proxy that buffers each message for a client that reads nothing, and so answers no ping.
+// See journal/bugs/proxy-buffers-delay-replies.md.
+func TestKnownIssueProxyBuffersHideASlowReader(t *testing.T) {
+	const valueCount, valueBytes = 25, 40 << 10
+	s := startServer(t, newStore())
+	proxy := s.dial()
+	proxy.send(formatSubscribe(1, "keys:get", "a"))
+	proxy.expect(protocol.TypeResult)
+	bufferedBytes := 0
+	for index := range valueCount {
+		commit := s.write("a", `"`+strings.Repeat(string(rune('a'+index)), valueBytes)+`"`)
+		for label := uint64(0); label < uint64(commit); {
+			response, err := proxy.receive()
+			require.NoError(t, err, "if the server has withheld the value, the known issue is fixed")
+			label, bufferedBytes = response.Timestamp, bufferedBytes+len(response.Value)+len(response.Splices)
+		}
+	}
+	var violation error
+	if bufferedBytes >= valueCount*valueBytes {
+		violation = fmt.Errorf("%d bytes of intermediate values precede the next reply to a client that has read nothing", bufferedBytes)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

@@ -1,0 +1,16 @@
+# Event streams and pages left a failed server late
+
+**Found by** independent tests of the clients and the documented proxies, with Chromium.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An `EventSource` was 3 s late after its server stopped | Only a shed stream got `retry` | Each stream starts with a `retry` of 250 ms to 1 s |
+| After a Go upgrade, a stream with a lease of 60 s stayed on the old server for 25 s | It checked the server's state only at its heartbeats | The liveness monitor ends the streams of a refusing or isolated server at each tick |
+| An `EventSource` on a paused server had no event and no error in 45 s | It cannot see heartbeats, and the proxies waited 1 or 3 minutes | Both configurations end a stream without a lease after 2 s of silence. HAProxy repeats an unanswered one, since a 504 closes an `EventSource` permanently |
+| Behind HAProxy, a page needed 21 s to replace a dead connection | Chromium dialed WebSockets within the dead HTTP/2 session | The configuration offers no WebSockets over HTTP/2 |
+
+**Cost.** While no server is reachable, an `EventSource` retries about five times as often. After a pause of its server it has no push for the proxy's 2 s and its
+`retry`, which can exceed the bound of 2 s. A longer `--heartbeat-interval` needs a longer timeout in the proxy.
+
+**Tests.** `TestEventStreamStartsWithAShortRetryDelay`, `TestUnavailableServerEndsStreamsWithLongLeases`, and in `proxies.test.ts`
+`ends only the silent event streams that have no lease` and `HAProxy offers no WebSockets over HTTP/2`.
