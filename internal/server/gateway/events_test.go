@@ -41,8 +41,7 @@ func TestUnavailableServerEndsStreamsWithLongLeases(t *testing.T) {
 			readEvent := s.openEventsAt("/v1/subscribe?function=keys:get&maxStalenessMs=3600000")
 			require.Equal(t, protocol.TypeResult, readEvent().Type)
 			makeUnavailable(s)
-			for readEvent().Type != "" { // fails after testTimeout
-			}
+			waitUntil(t, func() bool { return readEvent().Type == "" })
 			s.waitForUsage(usage{})
 		})
 	}

@@ -55,7 +55,7 @@ func TestKnownIssueProxyBuffersHideASlowReader(t *testing.T) {
 	bufferedBytes := 0
 	for index := range valueCount {
 		commit := s.write("a", `"`+strings.Repeat(string(rune('a'+index)), valueBytes)+`"`)
-		for label := uint64(0); label < uint64(commit); {
+		for label := uint64(0); label < commit; {
 			response, err := proxy.receive()
 			require.NoError(t, err, "if the server has withheld the value, the known issue is fixed")
 			label, bufferedBytes = response.Timestamp, bufferedBytes+len(response.Value)+len(response.Splices)
