@@ -27,15 +27,26 @@ export function ActionButton({ label, subject, pending, onAction }: ActionButton
     button.current!.animate({ opacity: [0.5, 1], pointerEvents: ["none", "none"] }, REACTION_TIME_MS);
   });
 
+  // The list takes the focus of a button that leaves it. Another button would get a repeated key press.
+  useLayoutEffect(() => {
+    const element = button.current!;
+    const list = element.closest<HTMLElement>("table, ol")!;
+    return () => {
+      if (document.activeElement !== element) return;
+      list.tabIndex = -1;
+      list.focus({ preventScroll: true });
+    };
+  }, []);
+
   const text = pending ? (isConnected ? "Sending" : "Queued") : label;
   return (
     <button
       ref={button}
       className="action"
       aria-label={`${text} ${subject}`}
-      disabled={!!pending}
+      aria-disabled={!!pending} // `disabled` would drop the focus
       // The first click of a double-click may have removed another row.
-      onClick={({ detail: clickCount }) => clickCount <= 1 && onAction()}
+      onClick={({ detail: clickCount }) => clickCount <= 1 && !pending && onAction()}
     >
       {text}
     </button>

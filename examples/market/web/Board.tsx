@@ -56,9 +56,12 @@ export function Board({ equipment }: { equipment: string[] }) {
         </tbody>
       </table>
       {!rows?.length && !state.error && <p className="placeholder">{rows ? "No open load matches." : "Loading…"}</p>}
-      {!isSearching && board.status === "CanLoadMore" && (
+      {!isSearching && !!rows?.length && (
         <p className="placeholder">
-          <button onClick={() => board.loadMore(PAGE_LENGTH)}>Show more</button>
+          {/* The button stays while it has no effect, so that it keeps the focus. */}
+          <button aria-disabled={board.status !== "CanLoadMore"} onClick={() => board.loadMore(PAGE_LENGTH)}>
+            {board.status === "Exhausted" ? "No more loads" : "Show more"}
+          </button>
         </p>
       )}
     </Card>

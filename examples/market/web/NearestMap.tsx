@@ -1,4 +1,4 @@
-import { useState, type MouseEvent } from "react";
+import { useState, type KeyboardEvent, type MouseEvent } from "react";
 import { useQueryState } from "readset/react";
 import type { GeoPoint } from "readset/server";
 import { Card } from "../../dispatch/web/Card";
@@ -8,6 +8,14 @@ import { api } from "./api";
 
 // Their ratio keeps distances true in the middle of the region.
 const [WIDTH, HEIGHT] = [370, 315];
+
+/** The degrees to the north and to the east by which each key moves the truck. */
+const KEY_STEPS: Record<string, [number, number]> = {
+  ArrowUp: [0.5, 0],
+  ArrowDown: [-0.5, 0],
+  ArrowLeft: [0, -0.5],
+  ArrowRight: [0, 0.5],
+};
 
 function projectPoint({ latitude, longitude }: GeoPoint) {
   return {
@@ -29,9 +37,31 @@ export function NearestMap({ equipment }: { equipment: string[] }) {
     });
   }
 
+  function handleKeyDown(event: KeyboardEvent) {
+    const step = KEY_STEPS[event.key];
+    if (!step || event.altKey || event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    setCenter(({ latitude, longitude }) => ({
+      latitude: Math.min(REGION.north, Math.max(REGION.south, latitude + step[0])),
+      longitude: Math.min(REGION.east, Math.max(REGION.west, longitude + step[1])),
+    }));
+  }
+
   return (
-    <Card title="Nearest loads" subtitle="Click to move your truck" state={{ ...state, value: null }}>
-      <svg className="map" role="img" aria-label="Map" viewBox={`0 0 ${WIDTH} ${HEIGHT}`} onClick={moveTruck}>
+    <Card
+      title="Nearest loads"
+      subtitle="Click or use the arrow keys to move your truck"
+      state={{ ...state, value: null }}
+    >
+      <svg
+        className="map"
+        role="img"
+        aria-label="Map"
+        viewBox={`0 0 ${WIDTH} ${HEIGHT}`}
+        tabIndex={0}
+        onClick={moveTruck}
+        onKeyDown={handleKeyDown}
+      >
         {HUBS.map((hub) => (
           <text key={hub.name} x={projectPoint(hub).cx} y={projectPoint(hub).cy}>
             {hub.name}

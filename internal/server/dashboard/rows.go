@@ -103,6 +103,14 @@ func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArgu
 	if err != nil {
 		return nil, err
 	}
+	if !end.IsDone { // a full page may be the last
+		next := table.PageRequest{ItemCount: 1, Cursor: end.ContinueCursor}
+		nextEnd, err := session.Paginate(&selection, next, func(value.Row) (bool, error) { return true, nil })
+		if err != nil {
+			return nil, err
+		}
+		end.IsDone = nextEnd.IsDone
+	}
 	hasGap := false
 	if arguments.TargetCursor != "" {
 		errFound := errors.New("found a row")

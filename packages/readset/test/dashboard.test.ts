@@ -187,6 +187,33 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await tab.getByRole("cell", { name: "grown-first" }).waitFor();
   });
 
+  test("the table browser offers no empty last page", async () => {
+    await Promise.all(Array.from({ length: 50 }, (_, rank) => putTask(`full-${rank}`, "full", rank)));
+    const tab = await openDashboard("data/tasks?index=by_list&equal=full");
+    await tab.getByRole("cell", { name: "full-49" }).waitFor();
+    const next = tab.getByRole("button", { name: "Next" });
+    assert.ok(await next.isDisabled());
+    await next.dispatchEvent("click");
+    assert.equal(await tab.getByText("Page 1").count(), 1);
+    await putTask("full-50", "full", 50);
+    await next.click();
+    await tab.getByRole("cell", { name: "full-50" }).waitFor();
+  });
+
+  test("Next and Run keep the focus", async () => {
+    const data = await openPagedList();
+    await data.getByRole("button", { name: "Next" }).press("Enter");
+    await data.getByRole("cell", { name: "paged-0" }).waitFor();
+    assert.deepEqual(await data.locator(":focus").allInnerTexts(), ["Next"]);
+    const runner = await openDashboard("functions/tasks%3Aput");
+    const button = runner.getByRole("button", { name: "Run mutation" });
+    await runner.getByLabel("Arguments").fill(JSON.stringify({ id: "focused", list: "focused", rank: 1 }));
+    await button.press("Enter");
+    await runner.getByText("committed at").waitFor();
+    await waitUntil(() => button.isEnabled());
+    assert.deepEqual(await runner.locator(":focus").allInnerTexts(), ["Run mutation"]);
+  });
+
   test("the rows of one page never show under the number of another", async () => {
     const tab = await openPagedList();
     await tab.route("**/v1/subscribe*", () => undefined); // never answered
@@ -548,6 +575,7 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     cluster.signalStorageNode(1, "SIGCONT");
     for (const tab of [data, rows]) await findVisible(tab, "live").waitFor();
     await storage.getByText("regions have fewer than 3 live replicas").waitFor();
+    await storage.getByText(`${cluster.storageAddresses[0]} is silent`).first().waitFor();
     await findVisible(overview, "advancing").waitFor();
   });
 });

@@ -224,6 +224,42 @@ describe("the demo", NEEDS_BROWSER, () => {
     assert.equal((await queryStops("000-T0004"))[0], stops[1]);
   });
 
+  test("the focus stays in its list after Claim and Complete", async () => {
+    const tab = await openTab(1, 1);
+    const [[load], [stop]] = [await readBoard(tab), await queryStops("000-T0001")];
+    await tab.locator(`[data-load="${load}"] button`).press("Enter");
+    await tab.locator(`[data-load="${load}"]`).waitFor({ state: "detached" });
+    assert.equal(await tab.locator("table:focus").count(), 1);
+    await tab.getByRole("button", { name: /^Complete/ }).press("Enter");
+    await tab.locator(`[data-stop="${stop}"]`).waitFor({ state: "detached" });
+    assert.equal(await tab.locator(".stops:focus").count(), 1);
+    await tab.close();
+  });
+
+  test("Show more keeps the focus", async () => {
+    const tab = await openMarket();
+    await tab.getByRole("button", { name: "Show more" }).press("Enter");
+    await tab.locator("[data-posting]").nth(29).waitFor();
+    assert.deepEqual(await tab.locator(":focus").allInnerTexts(), ["Show more"]);
+    await tab.close();
+  });
+
+  test("the arrow keys move the truck on the market's map", async () => {
+    const tab = await openMarket();
+    for (const [key, coordinate, expectedSign] of [
+      ["ArrowLeft", "cx", -1],
+      ["ArrowRight", "cx", 1],
+      ["ArrowUp", "cy", -1],
+      ["ArrowDown", "cy", 1],
+    ] as const) {
+      const readPosition = async () => Number(await tab.locator(".map .truck").getAttribute(coordinate));
+      const previousPosition = await readPosition();
+      await tab.getByRole("img", { name: "Map" }).press(key);
+      assert.equal(Math.sign((await readPosition()) - previousPosition), expectedSign, key);
+    }
+    await tab.close();
+  });
+
   test("a click on a button that has just moved claims nothing", async () => {
     const tab = await openTab(1, 7);
     const [load, nextLoad] = await readBoard(tab);

@@ -74,16 +74,31 @@ export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
   };
 }
 
+/** Unlike `disabled`, this lets `button` keep the focus. Its click handler must test `isDisabled`. */
+export function setDisabled(button: HTMLButtonElement, value: boolean): void {
+  button.ariaDisabled = String(value);
+}
+
+export const isDisabled = (button: HTMLButtonElement) => button.ariaDisabled === "true";
+
+function createPagerButton(text: string, onClick: () => void): HTMLButtonElement {
+  const button = createElement("button", { ariaDisabled: "true" }, text);
+  button.onclick = () => {
+    if (!isDisabled(button)) onClick();
+  };
+  return button;
+}
+
 export function createPager(onPrevious: () => void, onNext: () => void) {
-  const previous = createElement("button", { onclick: onPrevious, disabled: true }, "Previous");
-  const next = createElement("button", { onclick: onNext, disabled: true }, "Next");
+  const previous = createPagerButton("Previous", onPrevious);
+  const next = createPagerButton("Next", onNext);
   const label = createMuted();
   return {
     element: createBox("toolbar pager", label, previous, next),
     setState(text: string, hasPrevious: boolean, hasNext: boolean): void {
       updateChildren(label, text);
-      previous.disabled = !hasPrevious;
-      next.disabled = !hasNext;
+      setDisabled(previous, !hasPrevious);
+      setDisabled(next, !hasNext);
     },
   };
 }

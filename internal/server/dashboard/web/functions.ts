@@ -1,6 +1,15 @@
 import { callFunction, createRequestId, describeError, requestIdPrefix } from "./api.js";
 import type { Reply } from "./api.js";
-import { createBadge, createBox, createCard, createCode, createElement, createMuted } from "./dom.js";
+import {
+  createBadge,
+  createBox,
+  createCard,
+  createCode,
+  createElement,
+  createMuted,
+  isDisabled,
+  setDisabled,
+} from "./dom.js";
 import { formatDuration, formatTimestamp } from "./format.js";
 import type { AppFunction } from "./reports.js";
 import { createChooser } from "./route.js";
@@ -147,8 +156,8 @@ function renderRunner(callee: AppFunction): HTMLElement {
   // A run often ends before the second click of a double-click, or the repeat of a key that is held.
   // Not every touch screen counts clicks in event.detail.
   button.onclick = async (event) => {
-    if (event.detail > 1) return;
-    button.disabled = true;
+    if (event.detail > 1 || isDisabled(button)) return;
+    setDisabled(button, true);
     const interval = new Promise((resolve) => setTimeout(resolve, doubleClickIntervalMs));
     output.replaceChildren(createBox("card empty", "Running…"));
     output.replaceChildren(
@@ -157,7 +166,7 @@ function renderRunner(callee: AppFunction): HTMLElement {
       ),
     );
     await interval;
-    button.disabled = false;
+    setDisabled(button, false);
   };
   button.onkeydown = (event) => !event.repeat;
   editor.onkeydown = (event) => {

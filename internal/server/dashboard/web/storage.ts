@@ -16,7 +16,7 @@ import type { Region, StorageNode, StorageReport } from "./reports.js";
 import { readRoute, saveParameters } from "./route.js";
 import { createLiveSection } from "./section.js";
 
-const regionColumns: Column<Region>[] = [
+const createRegionColumns = (isLive: (address: string) => boolean): Column<Region>[] => [
   { title: "Region", render: (region) => String(region.id) },
   { title: "Starts at", render: (region) => createCode(region.start) },
   {
@@ -28,8 +28,11 @@ const regionColumns: Column<Region>[] = [
     render: ({ leader, voters, learners, changing }) =>
       createBox(
         "badges",
-        createMuted(voters.filter((voter) => voter !== leader).join(", ") || "–"),
-        ...learners.map((learner) => createBadge(`${learner} is catching up`, "accent")),
+        createMuted(voters.filter((voter) => voter !== leader && isLive(voter)).join(", ") || "–"),
+        ...[...voters, ...learners]
+          .filter((replica) => !isLive(replica))
+          .map((replica) => createBadge(`${replica} is silent`, "failure")),
+        ...learners.filter(isLive).map((learner) => createBadge(`${learner} is catching up`, "accent")),
         changing ? createBadge("moving", "accent") : "",
       ),
   },
@@ -98,6 +101,9 @@ export function renderStorage(signal: AbortSignal): HTMLElement {
   const nodes = createTable(
     createNodeColumns(() => shown?.oracleLeader ?? ""),
     "No storage node has joined.",
+  );
+  const regionColumns = createRegionColumns(
+    (address) => shown?.nodes.some((node) => node.address === address && node.live) ?? false,
   );
   const hottestRegions = createTable(regionColumns, "No region is being written.");
   const regions = createTable(regionColumns, "There are no regions on this page.");
