@@ -1,30 +1,116 @@
-# Feedback loops
+# Overload that does not feed itself
 
-In each of these, delay created work, which created delay. [measurements.md](measurements.md) has the goodput of the whole, in three runs. A row here has its
-own measurement, or says that it has none.
+## Problem
 
-| Loop | Measured | What removed it | After |
-|---|---|---|---|
-| Held keys and prepare notices cost more per frame the more there were | `findHolder` was 20% of a server in overload | Neither exists in the [intent feed](intent-feed.md). A pending value is a bit in a filter | Frontier lookups are 1.3% of a saturated server |
-| Recovery fired on transactions that were merely slow | Seen in profiles only | It waits four times the usual delay of a resolve, up to 450 ms | 230 recoveries in a million commits at scale 1 |
-| A mutation was refused after it had run, and retried at once | 400,000 refusals in 15 s, and a median of 3 to 8 s | It waits for [admission](run-queue.md) before it runs | Goodput at five times the capacity is 98 to 140% of it |
-| Refused subscriptions retried without ever being admitted | 681,000 retries in 20 s | They wait in the mutations' queue | Not counted again |
-| Permits of admission expired while storage was slow | A queue of 11 s, in virtual time | Expiry follows the mean duration | Bounded, by a test |
-| Busy links were declared down | 4,349 times in a run without a fault | Heartbeats are answered where they arrive, and no region can delay that | Not counted again on one machine. A bulk load at scale 1 still took links down |
-| Repeated requests for values kept a slow link full | 4.5 answers per request, in the simulation | None is repeated while earlier answers still arrive | `congested-feed` passes |
-| A read that the client repeated ran once per copy | By a test | The copies share a run | |
-| One region of request records saturated | Goodput of 18,700 at 26,000 offered | It [splits within a second](request-records.md) | 26,000 and 34,000 carried |
-| Fetched spans were indexed again at each update | 100 s of lag, 18 GB | [A bound of 512](fleet.md) | Loading took 12 to 39 s instead of 85 |
-| Late locks moved clients, which made the receivers late | Servers differed by 2.5 times | [A shared delay must last 3 s](fleet.md) | 1.3 times, apart from one server that shed all |
-| Servers traded clients between stalls | 2,303 moves in 30 s | [They report recurring stalls](slow-servers.md) | 0 and 9 |
-| Clients left a server on a slow path | 1.86 reconnects per client and hour | [Timeouts follow the path](slow-paths.md) | 0 |
-| Stalled mutations each held a VM | 1.74 GB after 40 s without a majority | [They wait outside their function](chaos.md) | 0.81 GB |
-| Heartbeats waited behind a herd's pushes, so clients pinged, probed and left | Up to 1,381 reconnects in a minute of overload | They have a flow of their own | Not shown. At scale 0.04 on 3 cores, alternately: 0 and 20 reconnects before, 0 and 0 after. One of six later runs still had 1,022 |
+At 7038974d, twice the load that a cluster carried took its goodput to zero for seconds at a time, and every client left its healthy server. One reset of all sockets at 70% load did the same.
+An independent study traced this to six causes. The rule since: being busy never makes a client leave, and the work of refusing does not grow with the backlog.
 
-## Suspected
+Unless a row says otherwise, runs have scale 0.05 (17,000 Go clients, 100,000 subscriptions), four servers and three storage nodes on 3 cores, and the generator on 7 others.
+_Shared_ runs had those cores on a Xeon with a load average of 45 to 125, where the measured capacity varied from 3,000 to 6,400. Trust their counts, and no difference of goodput below 30%.
 
-Spreading 8,000 new regions from one store of 60 paused for minutes in some runs, while one store's leaderships all moved to another. Balance moves nothing off a copyset with a
-store that is shedding, and a store sheds when it is slow, which those 8,000 regions may make it. Three attempts to reproduce that took 24 s each, and no store shed.
+## Changes
 
-In virtual time, 2,000 new regions spread over 24 stores within 5 s. With one sync of 400 ms on their store every 15 s, none of 1,000 moved until 20 s after the last, which is the
-penalty of a slow disk plus the planner's recovery delay. So that cause suffices for such a pause. It was kept: copies would add to the load of a store that is slow already.
+Each row is one shared run of 20 s at 12,500 mutations a second with multiplied churn, and has that change alone on 7038974d.
+
+| Change | Goodput a second | Lowest second | Reconnects | Push delay p99, s |
+|---|---|---|---|---|
+| None | 1,018 | 0 | 24,534 | 7.1 |
+| 1. A heartbeat is queued although another write is | 3,242 | 771 | 3,140 | 2.5 |
+| 2. Overdue mutations are a class that takes turns | 2,977 | 1,143 | 1,707 | 1.4 |
+| 3. An interrupted turn keeps its `readyTime` | 4,602 | 0 | 16,158 | 2.8 |
+| 4. Reads and refusals are a class, charged to the caller | 4,560 | 1,018 | 1,411 | 2.0 |
+| 5. The client's request window | 5,399 | 2,854 | 4 | 0.9 |
+| 1 to 4 | 4,936 | 1,904 | 2 | 1.3 |
+| 1 to 5, two runs | 4,789; 4,736 | 1,681; 1,826 | 2; 5 | 3.8 with a generator that lagged by 4.8; 1.2 |
+
+A collapse starts at a random time, so a row without one, such as 2, may only have been lucky.
+
+**1.** Making the heartbeat the highest urgency would have put prompt pushes behind the heartbeats of a tick. A flag of its own costs a second, empty flush instead.
+
+**3** alone overshoots. Callers with several jobs stay in the ring while their jobs expire, so their function looks older than any job can be. In `TestOverloadKeepsTheMixOfCallersWithSeveralMutations` a rare function got
+2.9 times its share before, was far from it with 3 alone, and gets 1.27 times now that no wait counts for more than that of the oldest job. Strict order of arrival would end the turns among callers.
+
+**4.** The delay of reads counts as load that would follow the clients, like that of admission, so it moves nobody. The cap on long jobs does not apply to reads: a caller with slow queries would otherwise lose its sockets.
+
+**5.** A refusal removes a slot, and an answer adds a quarter. The last two slots stay occupied during `retryAfterMs`, so the server's delays pace the whole backlog.
+
+| Considered, not measured | Why not |
+|---|---|
+| Stop at a refusal, and restart from one request | A bulk sender at its connection's limit would idle, and one request that is always refused would stop all others |
+| A window for each function | Rare functions would pass the backlog, and they cause the most pushes |
+| Retry the refused request first | Two that are always refused would block the client for ever |
+
+The TypeScript client's queries have the same window. Its mutations had one backoff already, and resend at most 256 after an answer.
+
+Three more changes followed from runs with a reset of all sockets. Their gain was not measured apart.
+
+6. A refusal started a turn of its caller, which hid that caller from the delay of admission. Overloaded servers then reported spare capacity, and got each other's clients.
+7. With request windows, an overloaded server's queue is empty now and then. It reports no spare capacity for 3 s after admission was 500 ms late.
+8. During each collection, a starved server's pool was 0.8 to 2 s late. With a backlog in every class, heartbeats had a fifth of the turns. They now precede all work once they are 100 ms late.
+
+In the 35 s after a reset, clients left about 9,400 and 40 more times in two shared runs without 7 and 8, and about 150 times in one with them.
+`chaos --scale 0.03 --faults slow-cpu-server,pause-server` on 6 cores passed before and after, in one shared run each: the slowest answers took 3.2 and 1.7 s before, and 3.9 and 1.5 s after.
+
+## Failed: pacing retries by the rate of commits
+
+12e58e1c lets a server with busy processors invite one retry for two commits, instead of 4,000 a second. It cut refusals by 40%, and the servers' CPU in reads and refusals from 11 to 9%.
+No goodput or recovery showed that, and the delays grew, so it was reverted. It is the "paced" column below.
+
+First runs are still not shed before mutations. With churn at five times the capacity's factor, the lowest second stayed above its bound, so nothing was built.
+
+## Results
+
+On 32 EPYC cores that ran three such clusters at a time, and nothing else. The host took 5.7 cores in the first paced run, 1.8 in the first other run of the rows with a star, and at most 0.2 otherwise.
+The two columns alternated. Goodput is relative to the capacity that the same run measured: 5,200 to 5,800 a second in Go, 2,200 and 3,400 in those two runs, and 3,200 to 4,200 in TypeScript. With the added traffic of `chaos` it was 2,600 to 4,400.
+An overload lasted 20 s, or 30 s for Go at 5x.
+
+| | Final | Paced |
+|---|---|---|
+| Go, 2x: mean; lowest second | 99, 109, 105%; 64, 61, 78% | |
+| Departures; push delay p99 | 0, 0, 0; 0.58, 0.84, 0.80 s | |
+| Go, 5x *: mean; lowest second | 123, 87, 87%; 75, 57, 44% | 53, 82, 94%; 2, 54, 71% |
+| Departures; push delay p99 | 0, 0, 0; 0.94, 0.63, 0.71 s | 3,690, 0, 0; 2.06, 0.68, 0.71 s |
+| TypeScript, 2x: mean; lowest second | 113, 87, 92%; 63, 55, 71% | |
+| Departures; push delay p99 | **3, 2, 18**; 0.96, 0.85, 0.57 s | |
+| TypeScript, 5x: mean; lowest second | **84.6, 73, 62%**; 45, 58, 44% | |
+| Departures; push delay p99 | 0, 0, 0; 1.47, 1.39, 1.95 s | |
+| `busy-pause-all` of 3 s *: time to normal | 6, 16, **over 30** s | Timeout, over 30, 12 s |
+| Its slowest answer | 12, 20, 27 s | 39, 18 s |
+| `busy-reset-sockets` *: time to normal | **Over 30 s** in each | Timeout, and over 30 s twice |
+| Its slowest answer; resume p99 | 99, 41, 67 s; 48, 21, 22 s | 81, 53 s; 27, 23 s |
+
+No final run had a violation. The first paced run had 3,705 outcomes that were not known within 20 s.
+
+The cost below the capacity, alternating with 7038974d there, with `dispatch` for 15 s on 8 cores. The later commit also has other fixes.
+
+| Claim p50 / p99, ms; cores of the servers | 7038974d | Final |
+|---|---|---|
+| Scale 0.05 | 15.2 / 95, 9.5 / 51, 9.6 / 25; 2.70, 2.33, 2.44 | 11.3 / 30, 10.1 / 58, 9.2 / 35; 2.66, 2.53, 2.45 |
+| Scale 0.1 | 17.0 / 102, 10.3 / 36, 13.3 / 47; 4.41, 3.89, 3.99 | 14.0 / 38, 12.5 / 32, 9.9 / 45; 4.10, 3.94, 3.93 |
+
+Further shared runs. Those that were checked had no violation:
+
+| Run | Result |
+|---|---|
+| 5x with changes 1 to 5 and a capacity without the hold | 79 and 96%, with 0 and 3 departures. Paced: 79 and 97%, with 0 and 5. With 6 to 8: 86%, with none |
+| `busy-reset-sockets` and `busy-pause-all` with such a capacity | None of six was normal within 30 s. Three were stopped then, and not checked |
+| `chaos --scale 0.02 --faults overload,overload-kill-storage,overload-kill-server,overload-reset-sockets` | 99, 87, 110 and 61% of the capacity, and no departure in the first two. The backlogs ended in 9 to 18 s. After the last, the delivery p99 missed its 100 ms with 159 |
+| 5x with `--multiply-churn` | 76 and 68%, lowest seconds of 42 and 38%, no departure, and a push delay p99 of 1.0 and 1.2 s |
+| 5x for 15 s with `--drain` | 84%. Every mutation was answered, the last after 72 s. 864,715 replies and 1,068,755 results were checked |
+
+Clients without a request window, as released ones are, had no departure at 5x either, with a push delay p99 of 1.1 s and a lowest second of 83%. That run failed: its generator lagged by 7 s, and 1,282 outcomes were not known within 30 s.
+
+## Measuring the capacity
+
+The best 6 s of a ramp were the first measure. Commits run ahead of their pushes for some seconds, and 70% of that rate already made servers late. The benchmark now holds that rate for 12 s, and takes the goodput.
+That is still the saturated throughput, and so stricter than the [capacity at a claim p99 of 100 ms](../docs/performance.md#on-8-cores).
+
+## What stands in the way
+
+- **A reset of all sockets is no longer a collapse, but it is work.** Goodput is about half of the capacity during the 22 s of resumes, and the backlog then drains at the remaining 30%. The profile is flat: writes 25%, handshakes 12%,
+  reads 10%, sweeps of progress 7%, functions 6%, the removal of the old subscriptions 5%. Each client also goes to another server first, and later returns, which doubles the resumes. A client that tried its own server first, and a server that kept
+  its queries for some seconds, would save most of that. It would add a round trip to every real failover, which has no slack, so it was not built.
+- **Turns among callers change the mix.** Dispatchers offer little, so all their postings commit: 1,811 of 106,000 mutations at 5x, where their share is 420. Postings and claims cause most of the re-runs that cannot be patched. That is probably why
+  TypeScript misses at 5x; it was not profiled. Charging a caller for the re-runs of its commits would correct it.
+- **Admission is local, and pushes are not.** A server that is collecting still gets the pushes of all others' commits. Its pool is then late by about a second, which sets the push delay's p99, and at the start of an overload moves some clients.
+- The failure of a zone at the fleet's size, and 340,000 sockets, were not run again. The ten dials of a silence remain: a pause of 3 s costs five dials for each client, and an eighth of them left in one run.

@@ -1,4 +1,4 @@
-# Admission refuses mutations on paths of over 250 ms (open)
+# Admission refuses mutations on paths of over 250 ms (partly open)
 
 - **Found:** By a review of `window_test.go`. When the [bound of the admission target](../admission-control.md) fell from 600 to 250 ms, its cases of 300 and 400 ms were removed, and its
   floor of goodput fell from 0.95 - 0.4 d to 0.95 - 0.8 d, for a path of d seconds. No test showed what had been given up.
@@ -17,5 +17,17 @@
 These come from the model of that test, not from real processes. The window with a fixed target refused from 125 ms on, but had 29 to 41% at 300 ms, so that case became worse.
 
 - **A related cost:** A window takes the first steady latency of a backlog for that of the path. An overload thus has commits of 200 ms until the first drain. `TestWindowSettlesAtTheTargetLatency` used to require 112 ms from the second second on.
-- **Open:** A higher bound made commits time out in `storage-overload`, and their retries lengthened the queue. It needs a timeout of commits that follows the queue.
-- **Tests:** `TestKnownIssueLongPathCausesRefusalsBelowTheCapacity`, `TestKnownIssueOverloadOnALongPathLosesGoodput` and `TestKnownIssueOverloadStartsAboveTheTargetLatency`. All other cases have the first floor again.
+- **Failed:** A higher bound for every backlog. At 800 ms, 13 of 60 seeds of `storage-overload` failed: the queue of the smallest windows was taken for the path, and commits timed out.
+- **Fix:** A drain now goes down to 64 permits, and a latency that survives it is no queue. The bound is then 100 ms above that latency, up to 600 ms. 200 seeds of `storage-overload` pass.
+  With 150 ms of headroom, goodput was up to 5 points higher, and the mean queue of 12 servers at 300 ms was 355 instead of 276 ms.
+
+| Path | Refusals at half of the capacity; the last one | Goodput in overload with 1, 3 and 12 servers |
+|---|---|---|
+| 200 ms | 0 | 86%, 96%, 94% |
+| 260 ms | 2,531; at 7.6 s | 80%, 91%, 90% |
+| 300 ms | 30,947; at 9.0 s | 79%, 89%, 89% |
+| 400 ms | 34,671; at 10.0 s | 69%, 82%, 83% |
+
+- **Cost:** With 12 servers on a path of 200 ms, the mean queue of an overload is 225 instead of 162 ms.
+- **Open:** The refusals before the first drain, the goodput that drains cost on such a path, and the start of an overload.
+- **Tests:** `TestLongPathCarriesItsLoadOnceADrainHasMeasuredIt` and `TestOverloadOnALongPathKeepsItsGoodput`. For the rest, `TestKnownIssueLongPathCausesRefusalsBelowTheCapacity`, `TestKnownIssueOverloadOnALongPathLosesGoodput` and `TestKnownIssueOverloadStartsAboveTheTargetLatency`.
