@@ -417,18 +417,23 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     });
   }
 
-  test("a refused mutation is in doubt only if an earlier attempt has no answer", async () => {
+  test("a mutation commits once if the browser repeats it, and the copy is refused", async () => {
     const tab = await openDashboard("functions/tasks%3Aput");
+    await tab.getByLabel("Arguments").fill(JSON.stringify({ id: "refused-copy", list: "lost", rank: 5 }));
     const json = { error: { code: "unavailable", message: "the mutation did not commit", retryable: true } };
-    await tab.route("**/v1/mutation", (route) => route.fulfill({ status: 503, json }));
+    const refuseCall = (route: Route) => route.fulfill({ status: 503, json });
+    await tab.route("**/v1/mutation", (route) => route.fetch().then(() => refuseCall(route)), { times: 1 });
     const button = tab.getByRole("button", { name: "Run mutation" });
     await button.click();
-    assert.equal(await tab.getByText("did not commit").innerText(), "the mutation did not commit");
+    await tab.getByText(/did not commit.*this attempt\. A browser repeats.*may have committed/s).waitFor();
     await tab.route("**/v1/mutation", (route) => route.abort(), { times: 1 });
     await button.click();
     await tab.getByText("The mutation may have committed").waitFor();
+    await tab.route("**/v1/mutation", refuseCall, { times: 1 });
     await button.click();
     await tab.getByText(/did not commit.*this attempt\. An earlier attempt may have committed/s).waitFor();
+    await button.click();
+    assert.equal(await findVisible(tab, /^(true|false)$/).innerText(), "true");
   });
 
   test("an action that outlasts the timeout of a mutation shows its result", async (t) => {

@@ -113,8 +113,12 @@ function renderRunner(callee: AppFunction): HTMLElement {
     const advice = formatRetryAdvice("The mutation", requestId);
     return runCall({ requestId }, pendingKey.slice(pendingPrefix.length), advice, (reply) => {
       if (reply.error?.code === "outcome_unknown") return advice;
-      if (earlierId && !isFinalReply(reply))
-        return `That applies to this attempt. ${formatRetryAdvice("An earlier attempt", requestId)}`;
+      if (!isFinalReply(reply)) {
+        const subject = earlierId
+          ? "An earlier attempt"
+          : "A browser repeats a request whose connection breaks, so an earlier attempt";
+        return `That applies to this attempt. ${formatRetryAdvice(subject, requestId)}`;
+      }
       if (output.isConnected && sessionStorage.getItem(pendingKey) === requestId) sessionStorage.removeItem(pendingKey);
       idInput.value = "";
       return "";
