@@ -14,3 +14,12 @@
 **Cost.** A text with both `%` and backslashes at every layer is searched up to 15 times. A text with neither is searched once.
 
 **Tests.** `TestValueIsRedactedWhicheverCharactersAreEscaped`, `TestAttributeIsRedactedInEveryFormat`, `TestNameOfTheFunctionIsNotRedacted`, `TestErrorOfARouteGoesOnlyToTheLog`.
+
+An independent review found two regressions of the decoder:
+
+| Effect | Cause | Fix |
+|---|---|---|
+| An error that quoted 10 MiB of malformed escapes cost 10.5 s of CPU, outside the run's limits | The whole text was decoded up to 14 times before it was truncated, with an allocation for each malformed escape | `Abbreviate` redacts only what is kept, and a margin. Escapes are parsed without allocations, and offsets are computed only for a match |
+| A URL-encoded value was not redacted after a `%` | The decoder took that `%` and the value's first two bytes for an escape | The usual encoded forms are patterns again |
+
+Their tests are in `redact_test.go`.

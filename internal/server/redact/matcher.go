@@ -1,16 +1,24 @@
 package redact
 
 import (
-	"encoding/json"
+	"encoding/hex"
 	"iter"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // maxDecodingCount is the depth of nested escapes at which a value is found, as in a URL in JSON in a quoted attribute.
 const maxDecodingCount = 3
+
+// maxEncodingRatio bounds the length of an encoded value, per byte of the value. Three nested encoders reach 12, with a value
+// of quotes in JSON in JSON in a URL.
+const maxEncodingRatio = 16
 
 // span is the range of a match in a text, in bytes.
 type span struct{ start, end int }
@@ -20,15 +28,23 @@ type span struct{ start, end int }
 type matcher struct {
 	isFirstByte      [256]bool
 	patternsByPrefix map[string][]string // by their first MinValueBytes
+	maxMatchBytes    int
 }
 
 func newMatcher(values iter.Seq[string]) *matcher {
 	m := &matcher{patternsByPrefix: map[string][]string{}}
 	for value := range values {
-		// A URL parser leaves a "%" of the value as it is, which the decoder then takes for an escape.
-		decoded, _ := decodeEscapes(value, '%')
+		m.maxMatchBytes = max(m.maxMatchBytes, maxEncodingRatio*len(value))
 		m.addPattern(value)
-		m.addPattern(decoded)
+		// A URL parser leaves a "%" of the value as it is, which the decoder then takes for an escape.
+		m.addPattern(decodeEscapes(value, '%', nil))
+		// After a "%" or a backslash of the text, the decoder may take the start of a value for the rest of an escape.
+		inJSON, _ := jsontext.AppendQuote(nil, value) // it replaces invalid UTF-8
+		inGo, inQuery := strconv.Quote(value), url.QueryEscape(value)
+		m.addPattern(string(inJSON[1 : len(inJSON)-1]))
+		m.addPattern(inGo[1 : len(inGo)-1])
+		m.addPattern(inQuery)
+		m.addPattern(strings.ReplaceAll(inQuery, "+", "%20"))
 	}
 	return m
 }
@@ -61,11 +77,18 @@ func (m *matcher) findSpans(text string, decodingCount int) (spans []span) {
 		return spans
 	}
 	for _, escape := range []byte{'%', '\\'} {
-		decoded, offsets := decodeEscapes(text, escape)
+		decoded := decodeEscapes(text, escape, nil)
 		if len(decoded) == len(text) {
 			continue
 		}
-		for _, match := range m.findSpans(decoded, decodingCount-1) {
+		matches := m.findSpans(decoded, decodingCount-1)
+		if len(matches) == 0 {
+			continue
+		}
+		offsets := make([]int32, 0, len(decoded)+1)
+		decodeEscapes(text, escape, &offsets)
+		offsets = append(offsets, int32(len(text)))
+		for _, match := range matches {
 			spans = append(spans, span{int(offsets[match.start]), int(offsets[match.end])})
 		}
 	}
@@ -73,46 +96,66 @@ func (m *matcher) findSpans(text string, decodingCount int) (spans []span) {
 }
 
 // decodeEscapes replaces the sequences that start with escape: "%" for a URL, or a backslash for JSON and Go. If there is any,
-// offsets has the offset in text of each byte of decoded, and then len(text).
-func decodeEscapes(text string, escape byte) (decoded string, offsets []int32) {
+// and offsets is not nil, it appends to offsets the offset in text of each byte of the result.
+func decodeEscapes(text string, escape byte, offsets *[]int32) string {
 	if strings.IndexByte(text, escape) < 0 {
-		return text, nil
+		return text
 	}
-	result, offsets := make([]byte, 0, len(text)), make([]int32, 0, len(text)+1)
+	result := make([]byte, 0, len(text))
 	for offset := 0; offset < len(text); {
-		var readBytes int
-		result, readBytes = appendDecodedCharacter(result, text[offset:], escape)
-		for len(offsets) < len(result) {
-			offsets = append(offsets, int32(offset))
+		readBytes := 1
+		if text[offset] == escape {
+			result, readBytes = appendDecodedEscape(result, text[offset:])
+		} else {
+			result = append(result, text[offset])
+		}
+		for offsets != nil && len(*offsets) < len(result) {
+			*offsets = append(*offsets, int32(offset))
 		}
 		offset += readBytes
 	}
-	return string(result), append(offsets, int32(len(text)))
+	return string(result)
 }
 
-// appendDecodedCharacter decodes the escape sequence at the start of text, or else copies one byte.
-func appendDecodedCharacter(result []byte, text string, escape byte) (_ []byte, readBytes int) {
-	const surrogatePairBytes = len(`\ud83d\ude00`)
-	switch {
-	case text[0] != escape:
-	case escape == '%' && len(text) >= 3:
-		if code, err := strconv.ParseUint(text[1:3], 16, 8); err == nil {
-			return append(result, byte(code)), 3
+// appendDecodedEscape decodes the escape sequence at the start of text, or copies one byte if it is malformed.
+func appendDecodedEscape(result []byte, text string) (_ []byte, readBytes int) {
+	const unitBytes = len(`\ud83d`)
+	if text[0] == '%' {
+		code, isValid := parseHexEscape(text, "%", 1)
+		if !isValid {
+			return append(result, '%'), 1
 		}
-	case strings.HasPrefix(text, `\/`):
-		return append(result, '/'), 2
-	case escape == '\\':
-		character, isMultibyte, tail, err := strconv.UnquoteChar(text, '"')
-		if err == nil && isMultibyte {
-			return utf8.AppendRune(result, character), len(text) - len(tail)
-		}
-		if err == nil {
-			return append(result, byte(character)), len(text) - len(tail)
-		}
-		var pair string
-		if len(text) >= surrogatePairBytes && text[1] == 'u' && json.Unmarshal([]byte(`"`+text[:surrogatePairBytes]+`"`), &pair) == nil {
-			return append(result, pair...), surrogatePairBytes
-		}
+		return append(result, byte(code)), len("%00")
 	}
-	return append(result, text[0]), 1
+	if strings.HasPrefix(text, `\/`) {
+		return append(result, '/'), 2
+	}
+	character, isMultibyte, tail, err := strconv.UnquoteChar(text, '"')
+	if err == nil && isMultibyte {
+		return utf8.AppendRune(result, character), len(text) - len(tail)
+	}
+	if err == nil {
+		return append(result, byte(character)), len(text) - len(tail)
+	}
+	high, isValid := parseHexEscape(text, `\u`, 2)
+	if !isValid {
+		return append(result, '\\'), 1
+	}
+	low, _ := parseHexEscape(text[unitBytes:], `\u`, 2)
+	character = utf16.DecodeRune(high, low)
+	if character == utf8.RuneError {
+		return utf8.AppendRune(result, character), unitBytes
+	}
+	return utf8.AppendRune(result, character), 2 * unitBytes
+}
+
+// parseHexEscape parses prefix and then a number of byteCount bytes, at most 2. Unlike strconv, it allocates no error.
+func parseHexEscape(text, prefix string, byteCount int) (code rune, isValid bool) {
+	digits, hasPrefix := strings.CutPrefix(text, prefix)
+	if !hasPrefix || len(digits) < 2*byteCount {
+		return 0, false
+	}
+	var number [2]byte
+	_, err := hex.Decode(number[2-byteCount:], []byte(digits[:2*byteCount]))
+	return rune(number[0])<<8 | rune(number[1]), err == nil
 }

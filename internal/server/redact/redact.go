@@ -59,25 +59,39 @@ func AddValue(value string) {
 }
 
 // Text returns text without the values, also where they are escaped for a URL, for JSON or for a quoted Go string.
-func Text(text string) string {
-	known := current.Load()
-	if known == nil {
-		return text
+func Text(text string) string { return redactRange(text, 0, len(text)) }
+
+// Abbreviate is Text for the first headBytes and the last tailBytes of text, with "..." in place of the rest. It also removes a
+// value that is partly in the rest, and its cost does not grow with len(text).
+func Abbreviate(text string, headBytes, tailBytes int) string {
+	if len(text) <= headBytes+tailBytes {
+		return Text(text)
 	}
-	spans := known.getMatcher().findSpans(text, maxDecodingCount)
+	return strings.ToValidUTF8(redactRange(text, 0, headBytes)+"..."+redactRange(text, len(text)-tailBytes, len(text)), "")
+}
+
+// redactRange returns text[start:end] without the values that overlap it.
+func redactRange(text string, start, end int) string {
+	known := current.Load()
+	if known == nil || start == end {
+		return text[start:end]
+	}
+	values := known.getMatcher()
+	offset := max(start-values.maxMatchBytes, 0)
+	text, start, end = text[offset:min(end+values.maxMatchBytes, len(text))], start-offset, end-offset
+	spans := slices.DeleteFunc(values.findSpans(text, maxDecodingCount), func(match span) bool { return match.end <= start || match.start >= end })
 	if len(spans) == 0 {
-		return text
+		return text[start:end]
 	}
 	slices.SortFunc(spans, func(a, b span) int { return a.start - b.start })
 	var result strings.Builder
-	end := 0
-	for _, match := range spans {
-		if match.start >= end {
-			result.WriteString(text[end:match.start] + Placeholder)
+	for index, match := range spans {
+		if index == 0 || match.start >= start {
+			result.WriteString(text[start:max(start, match.start)] + Placeholder)
 		}
-		end = max(end, match.end)
+		start = max(start, match.end)
 	}
-	return result.String() + text[end:]
+	return result.String() + text[min(start, end):end]
 }
 
 // JSON returns valid JSON text without the values. A number that contains a value becomes a string.

@@ -59,6 +59,32 @@ func TestValueIsRedactedWhicheverCharactersAreEscaped(t *testing.T) {
 	require.Equal(t, "[redacted] [redacted] %4 \\", Text(`ab\/cd \ud83d\ude00%41 ab/cd%20%F0%9F%98%80%41 %4 \`))
 }
 
+func TestEncodedValueIsRedactedAfterTheStartOfAnEscape(t *testing.T) {
+	AddValue("4fSecret/Key==")
+	AddValue("new\"Secret")
+	require.Equal(t, `%[redacted] %4[redacted] \[redacted]`, Text(`%4fSecret%2FKey%3D%3D %44fSecret%2FKey%3D%3D \new\"Secret`))
+}
+
+func TestAbbreviationRemovesAValueThatItCuts(t *testing.T) {
+	value := `QQ"Q"QQQ`
+	AddValue(value)
+	for _, form := range []string{value, url.QueryEscape(strconv.Quote(strconv.Quote(value)))} {
+		text := strings.Repeat("-", 1000) + form + strings.Repeat("-", 1000)
+		for byteCount := 1000; byteCount <= 1000+len(form); byteCount++ {
+			require.NotContains(t, Abbreviate(text, byteCount, 0), "Q")
+			require.NotContains(t, Abbreviate(text, 0, byteCount), "Q")
+		}
+	}
+	require.Equal(t, "a [redacted]...[redacted] c", Abbreviate("a "+value+" b "+value+" c", 4, 4))
+	require.Equal(t, "a [redacted]", Abbreviate("a "+value, 5, 5))
+}
+
+func TestMalformedEscapesCostNoAllocations(t *testing.T) {
+	AddValue("malformed-escapes")
+	text := "%252541" + strings.Repeat(`\`, 8) + strings.Repeat(`\u%zz\ud83d`, 1000)
+	require.Less(t, testing.AllocsPerRun(1, func() { Text(text) }), 100.0)
+}
+
 type textSecret struct{ text *string }
 
 func (s textSecret) MarshalText() ([]byte, error) { return []byte(*s.text), nil }

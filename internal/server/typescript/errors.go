@@ -88,7 +88,7 @@ func (i *instance) describeException(exception *quickjs.Exception) *function.Err
 	parts, _ := description.GetElements()
 	detail, message, data := parts[0], parts[1], parts[2]
 	text, _ := i.vm.GetString(detail)
-	result.Detail = i.module.stacks.mapStack(redact.Text(text))
+	result.Detail = i.module.stacks.mapStack(redact.Abbreviate(text, 4*maxDetailBytes, 4*maxDetailBytes)) // the stack follows the message
 	if cause := i.hostErrors[exception.Value]; cause != nil {
 		result.Code, result.Message = cause.Code, cause.Message
 		result.Detail = strings.TrimSpace(cause.Detail + "\n" + result.Detail)

@@ -189,6 +189,6 @@ func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {
 	defer i.vm.EndWait()
 	i.call.Origin.Function = i.function.name
 	i.call.Origin.ReportLog()
-	i.code.logger.Log(context.Background(), level, "console", append(i.call.ListLogAttributes(), "text", truncate(redact.Text(text), maxLogLineBytes))...)
+	i.code.logger.Log(context.Background(), level, "console", append(i.call.ListLogAttributes(), "text", truncate(redact.Abbreviate(text, maxLogLineBytes, 0), maxLogLineBytes))...)
 	return quickjs.Undefined, nil
 }
