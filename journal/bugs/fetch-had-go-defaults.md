@@ -28,3 +28,7 @@ Actions have `ReadableStream`, `Blob`, `File` and the event classes, in modules 
 **Cost.** A dependency for Brotli. A response in Brotli or zstd is charged 16 MiB for its window while it is read; `fetch` does not ask for either.
 
 **Tests.** `TestFetchMatchesNode`, `TestFetchBeyondNode`, `TestFetchDoesNotRepeatAPostOnABrokenConnection`, `TestWebAPIsMatchNode`, `TestCredentialsStayWithinTheFirstOrigin`.
+
+**Later differences,** found by an independent review. A generator that refilled one buffer sent its last chunk repeatedly, and a clone shared its chunks with the original: both are now copied.
+Zeros after a gzip stream failed the read. A timeout that the app clears once `fetch` resolves aborted an answered request with a slow body: with a `signal`, `fetch` now resolves at the head, for one
+more event of the run (`TestFetchWithASignalResolvesBeforeTheBodyArrives`). Without a signal, it still resolves with the body.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -33,6 +34,11 @@ const fetchPrelude = `
 	], describeError);
 	const redirect = (status, location) => url + "/redirect?" + new URLSearchParams({ status, location });
 	const raw = (response) => url + "/raw?" + new URLSearchParams({ response });
+	async function* refillBuffer() {
+		const buffer = new Uint8Array(1);
+		for (const code of [97, 98, 99]) yield buffer.fill(code);
+	}
+	const { signal } = new AbortController();
 	const credentials = { headers: { Authorization: "a", Cookie: "c=1", Note: "kept" } };`
 
 func listFetchExpressions() []string {
@@ -54,6 +60,13 @@ func listFetchExpressions() []string {
 		`send(url, { method: "PUT", body: new Blob(["a"], { type: "text/csv" }) })`,
 		`send(url, { method: "PUT", body: ReadableStream.from([Uint8Array.of(97), Uint8Array.of(98)]), duplex: "half" })`,
 		`send(url, { method: "PUT", body: (async function* () { yield Uint8Array.of(97); })(), duplex: "half" })`,
+		`send(url, { method: "PUT", body: refillBuffer(), duplex: "half" })`,
+		`fetch(url).then(async (response) => (response.body, (await response.clone().body.getReader().read()).value.fill(88), response.text()))`,
+		`fetch(url, { signal }).then((response) => Promise.all([response.clone().text(), new Response(response.body).text()]))`,
+		`send(raw("HTTP/1.1 201 Created\r\nContent-Length: 2\r\n\r\na"), { signal })`,
+		`send(url + "/coded?gzip", { signal })`,
+		`send(url + "/coded?gzip", { signal, method: "HEAD" })`,
+		`send(url + "/padded")`,
 		`fetch(url, { method: "TRACE" }).catch((error) => error.name)`,
 		`send(url + "/coded?gzip", { headers: { Range: "bytes=0-" } })`,
 		`send(url + "/coded?gzip", { method: "HEAD" })`,
@@ -114,6 +127,9 @@ func serveFetchRequest(writer http.ResponseWriter, request *http.Request) {
 		}
 		writer.Header().Set("Content-Encoding", strings.TrimPrefix(request.URL.RawQuery, "raw-"))
 		_, _ = writer.Write(content)
+	case "/padded":
+		writer.Header().Set("Content-Encoding", "gzip")
+		_, _ = writer.Write(slices.Concat(encodeContent([]byte("a"), "gzip"), encodeContent([]byte("b"), "gzip"), make([]byte, 16)))
 	case "/raw":
 		socket, _, _ := http.NewResponseController(writer).Hijack()
 		_, _ = io.WriteString(socket, parameters.Get("response"))
@@ -181,6 +197,43 @@ func TestFetchBeyondNode(t *testing.T) {
 			(await send(url.replace("//", "//ann:p%%40ss@"))).at(-1).includes("Basic " + btoa("ann:p@ss")),
 		]);`, startService(t, serveFetchRequest), fetchPrelude)))
 	f.requireAction(f.admin, "app:run", nil, `["Dock 4 closes at 18:00", false, "a", "/%C3%A9", true]`)
+}
+
+func TestFetchWithASignalResolvesBeforeTheBodyArrives(t *testing.T) {
+	t.Parallel()
+	released := make(chan struct{}, 1)
+	url := startService(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/release" {
+			released <- struct{}{}
+			return
+		}
+		writer.Header().Set("Content-Encoding", "gzip")
+		_ = http.NewResponseController(writer).Flush()
+		if request.URL.Path == "/endless" {
+			<-request.Context().Done()
+			return
+		}
+		select {
+		case <-released:
+			_, _ = writer.Write(encodeContent([]byte("paid"), "gzip"))
+		case <-request.Context().Done():
+		}
+	})
+	f := startServer(t, servertest.NewConfig())
+	require.NoError(t, f.deployModule("app", fmt.Sprintf(`const url = %q;
+		export const run = action(async () => {
+			const controller = new AbortController(), { signal } = controller;
+			const slow = await fetch(url, { signal });
+			await fetch(url + "/release");
+			const text = await slow.text();
+			const aborted = await fetch(url + "/endless", { signal });
+			await fetch(url + "/endless", { signal });
+			controller.abort();
+			await fetch(url + "/endless", { signal: new AbortController().signal });
+			return [text, await aborted.text().catch((error) => error.name)];
+		});`, url)))
+	f.requireAction(f.admin, "app:run", nil, `["paid", "AbortError"]`)
+	require.NotContains(t, f.log.String(), "is an await missing")
 }
 
 func TestFetchDoesNotRepeatAPostOnABrokenConnection(t *testing.T) {

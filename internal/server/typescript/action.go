@@ -217,7 +217,7 @@ func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, er
 		i.action.abortFetches()
 		completed, err := i.awaitCompletion(function.MaxActionTimeout)
 		switch {
-		case err != nil || completed == nil:
+		case err != nil || completed == nil || completed.isHead:
 		case completed.err == nil:
 			i.action.removeCall(completed)
 		default:
@@ -245,6 +245,9 @@ func (i *instance) handleNextEvent() error {
 	completed, err := i.awaitCompletion(time.Duration(min(delayMs, float64(function.MaxActionTimeout.Milliseconds())) * float64(time.Millisecond)))
 	if err != nil || completed == nil {
 		return err
+	}
+	if completed.isHead {
+		return i.deliverHead(completed)
 	}
 	return i.settleCall(completed)
 }
@@ -280,7 +283,9 @@ func (a *actionRun) waitForCompletion(delay time.Duration) *actionCall {
 func (a *actionRun) abortFetches() {
 	for _, call := range a.calls {
 		if call.isFetch && !errors.Is(context.Cause(call.ctx), errAborted) {
-			a.abortedFetchCount++
+			if !call.hasResponse {
+				a.abortedFetchCount++
+			}
 			call.abort(errAborted)
 		}
 	}
@@ -291,7 +296,8 @@ func (a *actionRun) finishCalls() {
 	defer close(a.ended)
 	a.abortFetches()
 	for len(a.calls) > 0 && a.Context.Err() == nil {
-		if completed := a.waitForCompletion(function.MaxActionTimeout); completed != nil {
+		completed := a.waitForCompletion(function.MaxActionTimeout)
+		if completed != nil && !completed.isHead {
 			a.removeCall(completed)
 		}
 	}

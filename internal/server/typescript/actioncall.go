@@ -28,6 +28,12 @@ type actionCall struct {
 	ctx     context.Context
 	abort   context.CancelCauseFunc
 
+	completions chan<- *actionCall
+	// isHead marks a message that only has the id of a fetch, and the head of its response as result. The fetch completes later.
+	isHead bool
+	// hasResponse tells that the runtime has got such a head. Only the goroutine of the run uses it.
+	hasResponse bool
+
 	chargedBytes int
 	result       []byte // JSON
 	content      []byte // the body of a response, or nil
@@ -69,7 +75,7 @@ func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {
 		return quickjs.Undefined, err
 	}
 	a.lastCallID++
-	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host, chargedBytes: callBytes + len(text) + len(content)}
+	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host, completions: a.completions, chargedBytes: callBytes + len(text) + len(content)}
 	if err := i.addMemory(call.chargedBytes); err != nil {
 		return quickjs.Undefined, err
 	}
@@ -111,6 +117,26 @@ func (c *actionCall) execute(operation string, head *callHead, content []byte) (
 		return strconv.AppendBool(nil, hasExisted), err
 	}
 	return json.Marshal(c.fetch(&head.fetchHead, content)) // the runtime throws a failure as a TypeError, which callers do not see
+}
+
+func (c *actionCall) sendHead(head *messageHead) {
+	text, _ := json.Marshal(head) // cannot fail
+	select {
+	case c.completions <- &actionCall{id: c.id, isHead: true, result: text}:
+	case <-c.ctx.Done():
+	}
+}
+
+// deliverHead passes the head of a response to the runtime, while its body is read.
+func (i *instance) deliverHead(message *actionCall) error {
+	i.action.calls[message.id].hasResponse = true
+	head, err := i.vm.ParseJSON(string(message.result))
+	if err != nil {
+		return err
+	}
+	_, err = i.callExport(i.actionRuntime, "receiveHead", quickjs.NewNumber(float64(message.id)), head)
+	i.vm.Release(head)
+	return err
 }
 
 func (i *instance) abortCall(arguments []quickjs.Value) (quickjs.Value, error) {

@@ -63,10 +63,19 @@ func (c *actionCall) fetch(head *fetchHead, content []byte) (result fetchResult)
 	response, err := request.sendWithRedirects(ctx, client, head.Redirect)
 	if err == nil {
 		defer response.Body.Close()
-		c.content, err = c.readBody(response)
+		var body io.Reader
+		if canHaveBody(response) {
+			body, err = egress.DecodeBody(response, c.addMemory)
+		}
 		result.Head = &messageHead{
 			URL: request.target.Href(true), IsRedirected: len(request.sent) > 1, Headers: listHeaderPairs(response.Header),
 			Status: response.StatusCode, StatusText: strings.TrimSpace(strings.TrimPrefix(response.Status, strconv.Itoa(response.StatusCode))),
+		}
+		if body != nil {
+			if head.HasSignal { // the app may disarm its signal once it has the head
+				c.sendHead(result.Head)
+			}
+			c.content, err = c.readBody(body)
 		}
 	}
 	if err != nil { // the path and the query may hold a token
@@ -167,15 +176,11 @@ func (r *fetchRequest) newHTTPRequest(ctx context.Context) (*http.Request, error
 	return request, nil
 }
 
-// readBody returns nil for a response that cannot have a body.
-func (c *actionCall) readBody(response *http.Response) ([]byte, error) {
-	if response.Request.Method == http.MethodHead || response.StatusCode == http.StatusNoContent || response.StatusCode == http.StatusNotModified {
-		return nil, nil
-	}
-	body, err := egress.DecodeBody(response, c.addMemory)
-	if err != nil {
-		return nil, err
-	}
+func canHaveBody(response *http.Response) bool {
+	return response.Request.Method != http.MethodHead && response.StatusCode != http.StatusNoContent && response.StatusCode != http.StatusNotModified
+}
+
+func (c *actionCall) readBody(body io.Reader) ([]byte, error) {
 	content, err := io.ReadAll(chargedBody{body, c})
 	if err != nil {
 		return nil, err

@@ -16,8 +16,12 @@ function joinBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
   return joined;
 }
 
-function createStream(bytes: Uint8Array): ReadableStream {
-  return ReadableStream.from(bytes.length === 0 ? [] : [bytes]);
+function createStream(getBytes: () => Promise<Uint8Array>): ReadableStream {
+  async function* generateChunks() {
+    const bytes = await getBytes();
+    if (bytes.length > 0) yield bytes;
+  }
+  return ReadableStream.from(generateChunks());
 }
 
 async function readStream(stream: ReadableStream): Promise<ArrayBuffer> {
@@ -25,7 +29,7 @@ async function readStream(stream: ReadableStream): Promise<ArrayBuffer> {
   const reader = stream.getReader();
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     if (!(chunk.value instanceof Uint8Array)) throw new TypeError("each chunk of a body must be a Uint8Array");
-    parts.push(chunk.value);
+    parts.push(new Uint8Array(chunk.value)); // the source may refill its buffer
   }
   return joinBytes(parts).buffer;
 }
@@ -55,7 +59,7 @@ class Blob {
   }
 
   stream(): ReadableStream {
-    return createStream(this.#bytes.slice());
+    return createStream(async () => this.#bytes.slice());
   }
 
   async bytes(): Promise<Uint8Array<ArrayBuffer>> {

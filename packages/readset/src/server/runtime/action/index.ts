@@ -11,9 +11,9 @@ import { AbortController, AbortSignal } from "./abort.js";
 import { Headers } from "./headers.js";
 import type { ActionHost, Content, FetchResult, Operations, RequestHead, ResponseHead } from "./host.js";
 import {
-  createFailedStream,
   createResponse,
   findSignal,
+  PendingContent,
   Request,
   Response,
   setHost,
@@ -25,6 +25,7 @@ import { Timers } from "./timers.js";
 interface PendingOperation {
   resolve(result: [head: any, content: Content]): void;
   reject(error: unknown): void;
+  onHead: ((head: ResponseHead) => void) | undefined;
 }
 
 let host: ActionHost;
@@ -97,6 +98,7 @@ function runOperation<Name extends keyof Operations>(
   head: Operations[Name],
   content: Content,
   signal?: AbortSignal,
+  onHead?: (head: ResponseHead) => void,
 ): Promise<[head: any, content: Content]> {
   signal?.throwIfAborted();
   const id = host.startOperation(name, head, content);
@@ -109,7 +111,7 @@ function runOperation<Name extends keyof Operations>(
   signal?.addEventListener("abort", abort);
   return new Promise<[any, Content]>((resolve, reject) => {
     const rejectWithStack = (error: any) => reject(signal?.aborted ? error : Object.assign(error, { stack }));
-    pendingOperations.set(id, { resolve, reject: rejectWithStack });
+    pendingOperations.set(id, { resolve, reject: rejectWithStack, onHead });
   }).finally(() => {
     pendingOperations.delete(id);
     signal?.removeEventListener("abort", abort);
@@ -122,6 +124,11 @@ export function settleOperation(id: number, isFailure: boolean, result: unknown,
   else pendingOperations.get(id)?.resolve([result, content]);
 }
 
+/** For a fetch with a signal, the server passes the head of the response before it reads the body. */
+export function receiveHead(id: number, head: ResponseHead): void {
+  pendingOperations.get(id)?.onHead?.(head);
+}
+
 export function runNextTimer(): number {
   return timers.runNext();
 }
@@ -132,12 +139,21 @@ async function fetch(input: unknown, init?: RequestInit): Promise<Response> {
   const signal = findSignal(request);
   const head = { method, url, redirect, headers: [...request.headers], hasSignal: signal !== undefined };
   const sent = takeContent(request);
-  const [result, content] = await runOperation("fetch", head, sent instanceof Promise ? await sent : sent, signal);
-  const { head: responseHead, failure } = result as FetchResult;
-  // Libraries recognize these two messages of Node.js.
-  const options = failure && { cause: Object.assign(new Error(), failure) };
-  if (!responseHead) throw new TypeError("fetch failed", options);
-  return createResponse(responseHead, failure ? createFailedStream(new TypeError("terminated", options)) : content);
+  const content = sent instanceof Promise ? await sent : sent;
+  // Libraries recognize the two messages of Node.js.
+  const createError = (message: string, { failure }: FetchResult) =>
+    new TypeError(message, { cause: Object.assign(new Error(), failure) });
+  let resolveHead: (head: ResponseHead) => void;
+  const earlyResult = new Promise<[FetchResult]>((resolve) => (resolveHead = (head) => resolve([{ head }])));
+  const completion = runOperation("fetch", head, content, signal, resolveHead!);
+  const [result, received]: [FetchResult, Content?] = await Promise.race([completion, earlyResult]);
+  if (!result.head) throw createError("fetch failed", result);
+  if (received !== undefined && !result.failure) return createResponse(result.head, received);
+  const body = completion.then(([finalResult, finalContent]) => {
+    if (finalResult.failure) throw createError("terminated", finalResult);
+    return finalContent;
+  });
+  return createResponse(result.head, new PendingContent(body));
 }
 
 /** Calls the handler of a route. */

@@ -6,7 +6,14 @@ import { Headers, type HeadersInit } from "./headers.js";
 import { copyBytes, type ActionHost, type Content, type ResponseHead } from "./host.js";
 import type { ReadableStream } from "./stream.js";
 
-type BodySource = Content | ReadableStream;
+/** The body of a response that is still being received, or has failed. */
+export class PendingContent {
+  constructor(readonly promise: Promise<Content>) {
+    promise.catch(() => {}); // a read reports the error
+  }
+}
+
+type BodySource = Content | PendingContent | ReadableStream;
 
 let host: ActionHost;
 let loadBodies: () => ReturnType<typeof createGlobals>;
@@ -18,11 +25,12 @@ export function setHost(actionHost: ActionHost, getBodies: typeof loadBodies): v
 }
 
 function isStream(source: BodySource): source is ReadableStream {
-  return source !== null && typeof source !== "string" && !(source instanceof ArrayBuffer);
+  if (source === null || typeof source === "string") return false;
+  return !(source instanceof ArrayBuffer || source instanceof PendingContent);
 }
 
-export function createFailedStream(error: Error): ReadableStream {
-  return new (loadBodies().ReadableStream)({ start: (controller: any) => controller.error(error) });
+function copyContent(content: Content): ArrayBuffer {
+  return content instanceof ArrayBuffer ? content.slice(0) : host.encodeUtf8(content ?? "");
 }
 
 function checkUnread(stream: ReadableStream): void {
@@ -32,6 +40,7 @@ function checkUnread(stream: ReadableStream): void {
 /** Converts the option `body`. The type is empty if the body implies none. */
 function extractBody(body: any): [source: BodySource, contentType: string] {
   if (body === undefined || body === null) return [null, ""];
+  if (body instanceof PendingContent) return [body, ""];
   const bytes = copyBytes(body);
   if (bytes) return [bytes, ""];
   // The tag also identifies the classes of polyfills.
@@ -51,9 +60,10 @@ function extractBody(body: any): [source: BodySource, contentType: string] {
   return [stream, ""];
 }
 
-/** Returns the content of a message, and marks its body as used. Only for a stream is the result a promise. */
+/** Returns the content of a message, and marks its body as used. The result is a promise only if it must wait. */
 export function takeContent(message: Body): Content | Promise<Content> {
   const source = takeSource(message);
+  if (source instanceof PendingContent) return source.promise;
   return isStream(source) ? loadBodies().readStream(source) : source;
 }
 
@@ -96,8 +106,10 @@ abstract class Body {
 
   get body(): ReadableStream | null {
     if (this.#source === null || isStream(this.#source)) return this.#source;
-    const bytes = typeof this.#source === "string" ? host.encodeUtf8(this.#source) : this.#source.slice(0);
-    this.#source = loadBodies().createStream(new Uint8Array(bytes));
+    const source = this.#source;
+    this.#source = loadBodies().createStream(
+      async () => new Uint8Array(copyContent(source instanceof PendingContent ? await source.promise : source)),
+    );
     if (this.#isUsed) this.#source.getReader();
     return this.#source;
   }
@@ -107,8 +119,7 @@ abstract class Body {
   }
 
   async arrayBuffer(): Promise<ArrayBuffer> {
-    const content = (await takeContent(this)) ?? "";
-    return typeof content === "string" ? host.encodeUtf8(content) : content.slice(0);
+    return copyContent(await takeContent(this));
   }
 
   async bytes(): Promise<Uint8Array> {

@@ -208,7 +208,7 @@ export class ReadableStream {
         const { value, done } = await reader.read();
         for (const controller of controllers) {
           if (done) controller.close();
-          else controller.enqueue(value);
+          else controller.enqueue(value instanceof Uint8Array ? new Uint8Array(value) : value); // a branch may change it
         }
         if (done) controllers.clear();
       } catch (error) {
