@@ -1,9 +1,15 @@
 package typescript
 
 import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
@@ -24,4 +30,31 @@ func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
 		"routes.ts": router, "http.ts": `export { http as default } from "./routes";`,
 		"crons.ts": crons + `export { crons };`, "app.ts": `export { sweep } from "./crons";`,
 	}))
+}
+
+func TestKnownIssueFunctionIsNeitherDeployedNorRefused(t *testing.T) {
+	t.Parallel()
+	const library = `import { query } from "readset/server";`
+	const module = library + `export const list = query(() => null);`
+	linkingApp, linkedDirectory := writeApp(t, nil), t.TempDir()
+	writeFiles(t, linkedDirectory, map[string]string{"users.ts": module})
+	require.NoError(t, os.Symlink(linkedDirectory, filepath.Join(linkingApp, "admin")))
+	for name, directory := range map[string]string{
+		"in an exported object": writeApp(t, map[string]string{"app.ts": library + `export const users = { list: query(() => null) };`}),
+		"in a .tsx file":        writeApp(t, map[string]string{"users.tsx": module}),
+		"in a linked directory": linkingApp,
+	} {
+		t.Run(name, func(t *testing.T) {
+			var code *Code
+			encodedBundle, err := Build(directory)
+			if err == nil {
+				code, err = loadWithLimits(encodedBundle, slog.New(slog.DiscardHandler), defaultLimits)
+			}
+			var violation error
+			if err == nil && len(code.ListFunctions()) == 0 {
+				violation = errors.New("the app loads without its function")
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
 }
