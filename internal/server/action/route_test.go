@@ -105,6 +105,10 @@ func TestHandlerGetsNoPathOfAnotherRoute(t *testing.T) {
 		}
 		if strings.HasSuffix(f.Name(), "typescript") {
 			require.Contains(f, f.sendRaw("GET /http/files/a%2Fb|c HTTP/1.0"), "/http/files/a%2Fb|c,")
+			require.Contains(f, f.sendRaw("GET /http/files/a%2F%2Fb|c HTTP/1.0"), "/http/files/a%2F%2Fb|c,")
+		}
+		for _, path := range []string{"/files/old/..%2fa|b", "/files/old/../a|b", "/files//old/a|b"} {
+			require.Regexp(f, `^HTTP/1.0 400 `, f.sendRaw("GET /http"+path+" HTTP/1.0"), path)
 		}
 	})
 }

@@ -50,7 +50,7 @@ func (g *Gateway) HandleActions(runner *action.Runner) {
 			writeBytes(writer, http.StatusOK, []byte(`{"value":`), response.Value, []byte("}\n"))
 		}
 	})
-	g.routes.HandleFunc(function.RoutePrefix+"/", func(writer http.ResponseWriter, request *http.Request) {
+	g.routeHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var failure *protocol.Error
 		if status, err := g.serveHTTPAction(runner, writer, request); err != nil {
 			failure = toClientError(err, false)
@@ -63,6 +63,7 @@ func (g *Gateway) HandleActions(runner *action.Runner) {
 		}
 		g.metrics.countRequest(function.HTTPAction.String(), failure)
 	})
+	g.routes.Handle(function.RoutePrefix+"/", g.routeHandler)
 }
 
 // reserveActionReply charges a reply until it is written. The action has run, so the error invites no retry.

@@ -99,6 +99,8 @@ type Gateway struct {
 	metrics     *metrics
 	routes      *http.ServeMux
 
+	routeHandler http.Handler // of HTTP actions; nil unless HandleActions was called
+
 	headerMemory, adminMemory *uploadMemory
 
 	files       http.Handler // nil unless HandleFiles was called

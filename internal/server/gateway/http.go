@@ -69,6 +69,11 @@ func (g *Gateway) newHandler() http.Handler {
 			return
 		}
 		request.RemoteAddr = g.config.Proxies.FindClientAddress(request)
+		// ServeMux decodes the escaped slashes of a path that also has a character such as "|", and redirects to its clean form.
+		if g.routeHandler != nil && strings.HasPrefix(request.URL.RawPath, function.RoutePrefix+"/") {
+			g.routeHandler.ServeHTTP(writer, request)
+			return
+		}
 		g.routes.ServeHTTP(writer, request)
 	})
 }
