@@ -95,6 +95,7 @@ Further shared runs. Those that were checked had no violation:
 | 5x with changes 1 to 5 and a capacity without the hold | 79 and 96%, with 0 and 3 departures. Paced: 79 and 97%, with 0 and 5. With 6 to 8: 86%, with none |
 | `busy-reset-sockets` and `busy-pause-all` with such a capacity | None of six was normal within 30 s. Three were stopped then, and not checked |
 | `chaos --scale 0.02 --faults overload,overload-kill-storage,overload-kill-server,overload-reset-sockets` | 99, 87, 110 and 61% of the capacity, and no departure in the first two. The backlogs ended in 9 to 18 s. After the last, the delivery p99 missed its 100 ms with 159 |
+| `dispatch`, whose sockets are reset from outside | At 1,900 and 2,700 commits a second, answers took under 3 s from 30 s later on. 7038974d collapsed at 2,700 in the study. At 4,400 and 5,300 the backlog outlasted 40 s. Their verdicts were not read |
 | 5x with `--multiply-churn` | 76 and 68%, lowest seconds of 42 and 38%, no departure, and a push delay p99 of 1.0 and 1.2 s |
 | 5x for 15 s with `--drain` | 84%. Every mutation was answered, the last after 72 s. 864,715 replies and 1,068,755 results were checked |
 
