@@ -14,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // addFailingMutation adds "follow", which returns the value of key "a". It times out on the value "cycle", and voids its
@@ -131,6 +132,29 @@ func TestStalledMutationRunsAgainOnlyOnceForChangesOfItsReads(t *testing.T) {
 		}
 		f.requireFailure(t, newRequest("slow", "a"), errorcode.Unavailable)
 		require.EqualValues(t, 2, runCount.Load())
+	})
+}
+
+func TestKnownIssueMutationThatExceedsTheTransactionLimitIsNotCharged(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		large := &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (outcome function.Outcome, err error) {
+			for index := range 24 {
+				outcome.Writes = append(outcome.Writes, kv.Pair{Key: fmt.Append(nil, "written", index), Value: make([]byte, 1<<20)})
+			}
+			for index := 0; index < 1200 && err == nil; index++ {
+				_, err = call.Snapshot.Get(fmt.Appendf(nil, "read%8000d", index))
+			}
+			return outcome, err
+		}}
+		large.RateLimit = &function.RateLimit{Count: 1, Period: time.Hour}
+		f.catalog.SetProgram(0, functiontest.Program{"large": large})
+		f.requireFailure(t, newRequest("large", ""), errorcode.LimitExceeded)
+		_, err := f.Execute(newRequest("large", ""), testTimeout)
+		require.Error(t, err)
+		if function.ToError(err).Code == errorcode.RateLimited {
+			err = nil
+		}
+		knownissue.ExpectFailure(t, err)
 	})
 }
 

@@ -17,6 +17,7 @@ type Function struct {
 	IsMutation  bool
 	Internal    bool
 	CodeVersion uint64
+	RateLimit   *function.RateLimit
 	Body        func(call *function.Call) (function.Outcome, error)
 	// RunCount counts the calls of Body that did not return an error.
 	RunCount atomic.Int64
@@ -35,6 +36,9 @@ func (f *Function) IsInternal() bool { return f.Internal }
 
 // Version implements function.Function.
 func (f *Function) Version() uint64 { return f.CodeVersion }
+
+// GetRateLimit implements function.RateLimitOwner.
+func (f *Function) GetRateLimit() *function.RateLimit { return f.RateLimit }
 
 // CanonicalizeArguments accepts any JSON, and removes its white space.
 func (*Function) CanonicalizeArguments(arguments []byte) ([]byte, error) {
