@@ -1,12 +1,15 @@
 package typescript
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestUnknownOptionsOfBuildersFailTheDeploy(t *testing.T) {
@@ -87,6 +90,7 @@ func TestFeatureTestsDoNotFailTheRun(t *testing.T) {
 func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 	t.Parallel()
 	const operatorRefusal, operandRefusal = "use q.and(), q.or() and q.not()", "must be a condition or a boolean"
+	const fieldRefusal = "cannot read q.field()"
 	cases := [][2]string{
 		{`filter((q) => isNorth(q) && isCheap(q))`, operatorRefusal},
 		{`filter((q) => isNorth(q) || isCheap(q))`, operatorRefusal},
@@ -104,9 +108,19 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 		{`filter((q) => q.not(isNorth(q), isCheap(q)))`, "more arguments"},
 		{`withIndex("by_depot", (q) => { q.eq("depot", "north"); return q })`, "drops a condition"},
 		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); q.lt("rate", 2); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); q.gt("rate", 1); return q.lte("rate", 2) })`, "drops a condition"},
+		{`filter((q) => q.and(isCheap(q), q.eq("depot", "north")))`, "the first names a field"},
+		{`filter((q) => q.eq("dep" + "ot".repeat(1), "north"))`, "the first names a field"},
+		{`filter((q) => q.and(isCheap(q), q.field("depot") !== "north"))`, fieldRefusal},
+		{`filter((q) => q.and(isCheap(q), db.name === q.field("depot")))`, fieldRefusal},
+		{`filter((q) => q.eq(q.field("rate") + 1, 2))`, fieldRefusal},
 
 		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); return q.lt("rate", 2) })`, `"a"`},
 		{`filter((q) => q.and(isNorth(q), isCheap(q), q.eq("admin", "admin")))`, `"a"`},
+		{`withIndex("by_depot", (q) => { let range = q.eq("depot", "south"); if (db) range = q.eq("depot", "north"); return range })`, `"ab"`},
+		{`withIndex("by_depot", (q) => [q.eq("depot", "north").lt("rate", 2), q.eq("depot", "south").gt("rate", 0)][0])`, `"a"`},
+		{`filter((q) => ((argument) => q.or(q.eq(argument, "all"), isCheap(q)))("depot"))`, `"ac"`},
+		{`filter((q) => { let condition; if (db) condition = isNorth(q); return condition ?? isCheap(q) })`, `"ab"`},
 		{`filter((q) => q.neq("depot", q.field("depot")))`, `"abc"`},
 		{`filter((q) => { const a = isNorth(q), b = isCheap(q); return db ? b : q.and(a, b) })`, `"ac"`},
 		{`filter((q) => [isNorth, isCheap].reduce((all, test) => all ? q.and(all, test(q)) : test(q), undefined))`, `"a"`},
@@ -133,4 +147,22 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 		}
 		assert.Contains(t, actual, testCase[1], testCase[0])
 	}
+}
+
+func TestKnownIssueDefaultConditionOfAFilterIsRefused(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
+		export const list = query(({ db }) => db.query("loads").filter((q) => {
+			let condition;
+			if (db) condition = q.eq(q.field("depot"), "north");
+			if (!condition) condition = q.eq(q.field("depot"), "south");
+			return condition;
+		}).collect());`)
+	app.requireValue("app:seed", "{}")
+	outcome, err := app.run("app:list", "{}")
+	require.NoError(t, err)
+	var violation error
+	if outcome.Thrown != nil {
+		violation = errors.New(outcome.Thrown.Message)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

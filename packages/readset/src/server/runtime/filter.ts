@@ -11,12 +11,19 @@ export interface FieldPaths {
 
 type Predicate = (subject: any) => unknown;
 
+const OPERATOR_REFUSAL =
+  "filter: an operator of JavaScript cannot read q.field(); use q.eq() and the like, or filter((row) => ...)";
+
 class RowExpression<T> implements Expression<T> {
   /** `expressionIndex` counts the earlier expressions of its build. */
   constructor(
     readonly evaluate: (row: any) => T,
     readonly expressionIndex: number,
   ) {}
+
+  [Symbol.toPrimitive](): never {
+    return refuse(OPERATOR_REFUSAL);
+  }
 }
 
 function evaluate(operand: unknown, row: unknown): any {
@@ -58,6 +65,9 @@ class ExpressionBuild {
   expressionCount = 0;
   /** The `expressionIndex` of each operand, and then of the result of the predicate. */
   readonly operandIndexes: number[] = [];
+  hasField = false;
+  /** The comparisons of two constants, the first of which is the path of a field. */
+  readonly pathComparisons: [name: string, path: string][] = [];
 
   /** With `isFalse`, the build is a probe: the predicate gets false for the expressions that it accepts. */
   constructor(
@@ -74,6 +84,10 @@ class ExpressionBuild {
     } catch {
       return undefined;
     }
+  }
+
+  getUsedIndexes(): Set<number> {
+    return new Set(this.operandIndexes.filter((index) => index >= 0));
   }
 
   private recordOperand(operand: unknown): void {
@@ -102,7 +116,7 @@ class ExpressionBuild {
       this.recordOperand(left);
       this.recordOperand(right);
       if (!this.isFalse && typeof left === "string" && !(right instanceof RowExpression) && this.paths.hasPath(left)) {
-        refuse(`filter: ${name}() compares two constants, but the first names a field; use ${name}(q.field(...), ...)`);
+        this.pathComparisons.push([name, left]);
       }
       return this.addExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
     };
@@ -113,6 +127,7 @@ class ExpressionBuild {
       field: (path, ...extra: []) => {
         refuseExtraArguments("field", extra);
         this.paths.checkPath(path);
+        this.hasField = true;
         const names = path.split(".");
         return this.addExpression((row) => readPath(row, names));
       },
@@ -144,7 +159,7 @@ class ExpressionBuild {
  * also build a condition that it does not need, so this calls it again with false for some conditions.
  */
 function hasDroppedCondition(predicate: Predicate, paths: FieldPaths, build: ExpressionBuild): boolean {
-  const usedIndexes = new Set(build.operandIndexes.filter((index) => index >= 0));
+  const usedIndexes = build.getUsedIndexes();
   const listOperands = (isFalse: (expressionIndex: number) => boolean) => {
     const probe = new ExpressionBuild(paths, isFalse);
     probe.callPredicate(predicate);
@@ -156,12 +171,33 @@ function hasDroppedCondition(predicate: Predicate, paths: FieldPaths, build: Exp
   return listOperands((index) => usedIndexes.has(index)).some((index) => index >= 0);
 }
 
+/**
+ * Refuses the mistakes that only the source of `predicate` tells from a correct use of constants. It reads the source only
+ * for a suspicious build, since the first read parses the module again.
+ */
+function checkSource(predicate: Predicate, build: ExpressionBuild): void {
+  // A caller's argument may equal the name of a field.
+  for (const [name, path] of build.pathComparisons) {
+    if (!build.hasField || `${predicate}`.includes(`.${name}("${path}",`)) {
+      refuse(`filter: ${name}() compares two constants, but the first names a field; use ${name}(q.field(...), ...)`);
+    }
+  }
+  const hasUnused = build.getUsedIndexes().size < build.expressionCount;
+  if (hasUnused && /\.field\("[^"]*"\) [!=]=|[!=]==? \w+\.field\("[^"]*"\)/.test(`${predicate}`)) {
+    refuse(OPERATOR_REFUSAL);
+  }
+}
+
 function buildExpression(predicate: Predicate, paths: FieldPaths): RowExpression<unknown> | undefined {
   const build = new ExpressionBuild(paths);
   const expression = build.callPredicate(predicate);
   if (!(expression instanceof RowExpression)) return undefined;
+  checkSource(predicate, build);
   if (hasDroppedCondition(predicate, paths, build)) {
-    refuse("filter: &&, ||, ! and ?: cannot test a condition; use q.and(), q.or() and q.not()");
+    refuse(
+      "filter: &&, ||, !, ?: and if cannot test a condition; use q.and(), q.or() and q.not(), " +
+        "and choose a default with ?? or by testing the argument",
+    );
   }
   return expression;
 }

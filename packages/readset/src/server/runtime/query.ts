@@ -7,8 +7,8 @@ import type { Conditions, Host, Selection } from "./host.js";
 
 const CLOSED_CURSOR = -1;
 
-/** Counts the RangeConditions that a range function makes, all of which must be in its result. */
-let rangeCount = 0;
+/** The conditions of the ranges that the running range functions have made. */
+const builtRanges: Conditions[] = [];
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
@@ -16,7 +16,7 @@ class RangeConditions implements Range {
 
   constructor(conditions: Conditions) {
     this.conditions = conditions;
-    rangeCount++;
+    builtRanges.push(conditions);
   }
 
   eq(field: string, value: unknown, extra?: unknown) {
@@ -69,6 +69,15 @@ class RangeConditions implements Range {
 
 const WHOLE_INDEX = new RangeConditions([]);
 
+/** Reports whether an unused condition could have been added to `result`, or else is an alternative that was not chosen. */
+function isDroppedCondition([parent, operator, field]: any, result: any): boolean {
+  if (parent === result) return true;
+  let sibling = result;
+  while (sibling !== undefined && sibling[0] !== parent) sibling = sibling[0];
+  if (sibling === undefined) return false;
+  return sibling[2] !== field || /^(gte? lte?|lte? gte?)$/.test(`${operator} ${sibling[1]}`);
+}
+
 function selectIndex(
   caller: string,
   selection: Selection,
@@ -78,13 +87,15 @@ function selectIndex(
 ): Selection {
   if (extra !== undefined) refuseExtraArguments(caller, [extra]);
   if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError(`${caller}() can be called only once per query`);
-  const earlierCount = rangeCount;
+  const earlierCount = builtRanges.length;
   const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
   if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
   let rest: any = conditions;
-  for (; rangeCount > earlierCount; rangeCount--) {
-    rest = rest[0];
-    if (rest === undefined) {
+  while (builtRanges.length > earlierCount) {
+    const built = builtRanges.pop();
+    if (built === rest) {
+      rest = rest[0];
+    } else if (isDroppedCondition(built, conditions)) {
       refuse(`the range function of ${caller}() drops a condition; each returns a new range, so write q = q.eq(...)`);
     }
   }
