@@ -22,7 +22,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The memory of clients](client-memory.md)
 - [One cluster version](cluster-version.md)
 - [First runs on a cold cache](cold-resumes.md)
-- [First runs without blocking](first-runs.md)
+- [The collector and the tail latency of a server](collector-cost.md)
 - [The commit path, change by change](commit-path.md)
 - [Commit protocol: what a participant is, and who may abort](commit-protocol.md)
 - [The first limits of a large cluster's commit rate](commit-rate.md)
@@ -39,6 +39,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Faults, herds and large data at `648f1272`](fault-and-herd-figures.md)
 - [Latency, capacity and bulk jobs at `648f1272`](final-figures.md)
 - [A subscription without a first result](first-result-timeout.md)
+- [First runs without blocking](first-runs.md)
 - [Scaling out to separate machines](fleet.md)
 - [Freshness as a lease](freshness-lease.md)
 - [Frontiers on the subscription server](frontiers.md)
@@ -46,6 +47,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Geospatial indexes](geospatial-indexes.md)
 - [Only a deploy changes the Go version](go-deploys.md)
 - [Passes over a herd](herd-passes.md)
+- [Tying an archive to one history](history-marks.md)
 - [Hot writes with different results](hot-writes.md)
 - [The cost of an idle node](idle-cost.md)
 - [Refusing ambiguous files](import.md)
@@ -64,6 +66,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [A server that takes over another's clients](mass-resume.md)
 - [Measuring the commit path without timed batches](measurements.md)
 - [One memory budget for each process](memory-budget.md)
+- [The memory of writes, and what else grows with input](memory-of-writes.md)
 - [Merging regions](merges.md)
 - [A minimum interval for a subscription](min-interval.md)
 - [Model checking the intent feed](model.md)
@@ -95,13 +98,11 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [One queue for a process's work](run-queue.md)
 - [What counts as a function's running time](running-time.md)
 - [Safety review](safety-review.md)
+- [Where a claim waits on saturated cores](saturated-cores.md)
 - [Online schema changes and scheduled mutations](schema-changes.md)
 - [Search indexes](search-indexes.md)
 - [Failover by server leases](server-leases.md)
-- [Moves that cannot feed themselves](stable-moves.md)
 - [The server's profile after patching](server-profile.md)
-- [The collector and the tail latency of a server](collector-cost.md)
-- [Where a claim waits on saturated cores](saturated-cores.md)
 - [Shapes beyond the benchmark](shapes.md)
 - [Clients that share a link](shared-links.md)
 - [Leaving a silent server](silent-servers.md)
@@ -110,17 +111,19 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Timeouts on slow paths](slow-paths.md)
 - [Moving clients off a slow server](slow-servers.md)
 - [What rose in the soak](soak.md)
+- [Moves that cannot feed themselves](stable-moves.md)
 - [What a commit costs a storage node](storage-cpu.md)
 - [Stored results, and the previous value](stored-results.md)
 - [Shared subqueries](subqueries.md)
 - [Patches through subqueries](subquery-patches.md)
+- [Changing the terms of stored search indexes](term-formats.md)
 - [Time in the read set, and expiry](time-and-expiry.md)
 - [Time zones and locales in TypeScript functions](time-zones.md)
 - [How many timestamp requests a store has in flight](timestamp-requests.md)
 - [The transport between nodes](transport.md)
 - [The TypeScript client](typescript-client.md)
-- [Running TypeScript functions fast](typescript-runtime.md)
 - [Cheaper joins in TypeScript](typescript-joins.md)
+- [Running TypeScript functions fast](typescript-runtime.md)
 - [Traces of TypeScript queries](typescript-traces.md)
 - [What a server pays for the commits that it does not read](unread-commits.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)
