@@ -303,6 +303,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A lost region of request records stalls mutations of other keys](lost-request-region.md)
 - [`Date` did not read a timestamp with a lowercase `t` or `z`](lowercase-timestamp.md)
 - [A damaged MANIFEST dropped flushed rows](manifest-bit-flip.md)
+- [Pages of the manual contradicted each other, and two bounds were missing](manual-contradicts-itself.md)
 - [A manual split below cluster version 10 is merged away later (open)](manual-split-below-merges.md)
 - [A mutation of 5,000 rows timed out while an aggregate index was built](markers-read-one-by-one.md)
 - [A replica that applied a merge during a snapshot kept rows without a region](merge-during-snapshot.md)

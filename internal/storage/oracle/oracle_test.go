@@ -174,6 +174,15 @@ func TestIdleOracleFollowsTheClock(t *testing.T) {
 	require.Greater(t, s.Update(s.settings), s.settings.Ceiling)
 }
 
+func TestOracleRaisesItsCeilingAsTimePasses(t *testing.T) {
+	s := newTestServer(0)
+	s.settings.Clock = 5_000_000
+	require.Zero(t, s.Update(s.settings))
+	s.now += time.Duration(s.settings.Ceiling-s.settings.Clock) * time.Microsecond
+	s.settings.Clock = s.settings.Ceiling
+	require.Greater(t, s.Update(s.settings), s.settings.Ceiling)
+}
+
 func TestDeposedLeaderOnlyWitnesses(t *testing.T) {
 	s := newTestServer(0)
 	s.request("left", 1, newGrantRequest(1, 2, 2))
