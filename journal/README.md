@@ -78,7 +78,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Certificates, alerts and units](operations.md)
 - [The oracle's clock, once rows expire](oracle-clock.md)
 - [Relays between a large cluster and its oracle](oracle-relays.md)
-- [Feedback loops](overload.md)
+- [Overload that does not feed itself](overload.md)
 - [Patching results](patching.md)
 - [Placement](placement.md)
 - [Settings of a node's process](process-settings.md)

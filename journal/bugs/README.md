@@ -12,7 +12,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A scheduled action had its effect on a server that could not record it](action-starts-where-it-cannot-finish.md)
 - [An action on a silent server never ended](action-waits-for-silent-server.md)
 - [A drained node became active after a swap of addresses](address-swap-erases-drain.md)
-- [Admission refuses mutations on paths of over 250 ms (open)](admission-limits-long-paths.md)
+- [Admission refuses mutations on paths of over 250 ms (partly open)](admission-limits-long-paths.md)
 - [`advance` to a future timestamp was never answered](advance-future-timestamp.md)
 - [Stores whose addresses had all changed never found each other](all-addresses-change.md)
 - [One anonymous client kept the others of its address waiting](anonymous-clients-share-a-queue.md)
@@ -353,6 +353,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The second Go upgrade checked no rows if an old server finished the first](old-server-disables-upgrade-check.md)
 - [A tab of 9c81c87 dropped a mutation that a newer tab had stored](old-tab-drops-new-record.md)
 - [A commit that arrived after a newer one was late without a stale notice](older-commit-loses-its-age.md)
+- [One user's calls had the mutations of all others refused](one-caller-stops-mutations.md)
 - [Every request waited for a relay that was down](only-relay-down.md)
 - [A pinned value from before an outage was shown as current](optimistic-pin-clears-stale.md)
 - [An optimistic update was applied over its own commit](optimistic-update-shown-twice.md)
@@ -361,6 +362,8 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An outdated result ended `stale` until the next check](outdated-result-ends-stale.md)
 - [An outdated store at a new address leaves a silent node behind](outdated-store-leaves-its-old-address.md)
 - [A token with an `nbf` of 1e19 was accepted](overflowing-not-before.md)
+- [In overload clients left healthy servers, and goodput fell to zero](overload-collapses.md)
+- [In overload the most frequent function was starved](overload-starves-frequent-function.md)
 - [A result that could never fit made its client reconnect without end](oversized-reply-reconnects-forever.md)
 - [Pages lost the focus, and two views of the dashboard misled](pages-lose-focus.md)
 - [The market and the dashboard reported outcomes that had not happened](pages-misreport-outcomes.md)
