@@ -166,3 +166,17 @@ func TestKnownIssueDefaultConditionOfAFilterIsRefused(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueStrictComparisonInAHelperIsConstant(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
+		const isElsewhere = (q) => q.field("depot") !== "north";
+		export const count = query(async ({ db }) => (await db.query("loads").filter((q) => q.and(isElsewhere(q))).collect()).length);`)
+	app.requireValue("app:seed", "{}")
+	outcome, err := app.run("app:count", "{}")
+	require.NoError(t, err)
+	var violation error
+	if outcome.Thrown == nil && string(outcome.Value) != "0" {
+		violation = fmt.Errorf("the filter selected %s rows, expected 0 or an error", outcome.Value)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
