@@ -8,14 +8,17 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/servertest"
 	"github.com/readset/readset/internal/server/variable"
 )
@@ -65,11 +68,16 @@ func TestRetryOfAMutationIsChargedOnceAndKeepsItsAnswer(t *testing.T) {
 
 func TestMutationWithTooLargeAResultIsCharged(t *testing.T) {
 	t.Parallel()
-	f := startServer(t, servertest.NewConfig())
-	require.NoError(t, f.deployModule("app", `export const large = mutation({ rateLimit: { count: 1, periodMs: 86_400_000 }, handler: async (ctx) => {
-		await ctx.scheduler.runAfter(1e9, "app:large");
-		return "x".repeat(3 << 20);
-	} });`))
+	app, config := readset.NewApp(), servertest.NewConfig()
+	app.Version = "1"
+	readset.Mutation(app, "app:large", func(ctx *readset.MutationContext, args struct{}) (string, error) {
+		_, err := ctx.RunAfter(24*time.Hour, "app:large", args)
+		return strings.Repeat("x", mutation.MaxReplyBytes), err
+	}, readset.RateLimit(1, 24*time.Hour))
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	f := startServer(t, config)
 	for _, expectedStatus := range []int{http.StatusRequestEntityTooLarge, http.StatusTooManyRequests} {
 		require.Equal(t, expectedStatus, f.send(http.MethodPost, "/v1/mutation", `{"function": "app:large"}`).status)
 	}
