@@ -14,6 +14,7 @@
 Reading the code showed one more: without a `Host` header, the URL parser took the first segment of the path for the host. The URL now has the server's address.
 
 And `ServeMux` redirected a path with `%2F%2F` and a character such as `|` to a decoded, different path. A path with escapes now goes to the routes directly.
+An independent review found that a handler still got the admin token inside `Basic` credentials, which are now decoded for the check.
 
 Refusing every escaped slash was rejected, since a path such as `/links/https%3A%2F%2Fa.example` is ordinary.
 

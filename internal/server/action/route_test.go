@@ -2,6 +2,7 @@ package action_test
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"io"
 	"net"
 	"net/http"
@@ -122,6 +123,10 @@ func TestHandlerNeverGetsTheAdminToken(t *testing.T) {
 			response := f.sendRaw("GET /http/files/a HTTP/1.0\r\nAuthorization: " + value)
 			require.Regexp(f, "^HTTP/1.0 "+expectedStatus, response)
 			require.NotContains(f, response, servertest.AdminToken)
+		}
+		for credentials, isPassed := range map[string]bool{"ada:password": true, "ada:" + servertest.AdminToken: false, servertest.AdminToken + ":": false} {
+			encoded := base64.StdEncoding.EncodeToString([]byte(credentials))
+			require.Equal(f, isPassed, strings.Contains(f.sendRaw("GET /http/files/a HTTP/1.0\r\nAuthorization: Basic "+encoded), encoded), credentials)
 		}
 	})
 }

@@ -191,7 +191,8 @@ func (g *Gateway) describeRequest(request *http.Request, principal auth.Principa
 	if request.TLS != nil || request.Header.Get("X-Forwarded-Proto") == "https" {
 		described.URL.Scheme = "https"
 	}
-	if principal.Identity == nil && g.config.Authenticator.ContainsAdminToken(request.Header.Get("Authorization")) {
+	user, password, _ := request.BasicAuth()
+	if principal.Identity == nil && g.config.Authenticator.ContainsAdminToken(request.Header.Get("Authorization")+" "+user+":"+password) {
 		described.Header.Del("Authorization")
 	}
 	return described
