@@ -94,3 +94,21 @@ func TestKnownIssueResetOfASocketCostsTwoResumes(t *testing.T) {
 		knownissue.ExpectFailure(m.t, violation)
 	})
 }
+
+// See journal/bugs/action-waits-for-silent-server.md.
+func TestKnownIssueActionWaitsForAServerThatIsPausedAfterAMove(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:2]})
+		requests, done := m.startAction()
+		m.send(protocol.Response{Type: protocol.TypeMove})
+		m.advanceTime(time.Second)
+		require.Equal(m.t, testURLs[1], m.currentURL)
+		m.servers[testURLs[0]].isDown = true
+		m.advanceTime(time.Hour)
+		var violation error
+		if len(requests) == 1 && len(done) == 0 {
+			violation = errors.New("the action has neither ended nor been repeated after an hour")
+		}
+		knownissue.ExpectFailure(m.t, violation)
+	})
+}

@@ -11,6 +11,7 @@ Ending them at once was rejected: a phone leaves its server at each outage of 2 
 
 **Cost.** An action that is still running 10 s after such a silence reports `outcome_unknown`, even if its answer would have arrived.
 
-**Still open.** Nothing watches a server that the client has left for another reason, such as a move. If it is then paused, the action waits for it, or for the caller's timeout.
+**Still open.** Nothing watches a server that the client has left for another reason, such as a move. If it is then paused, the action waits for it, or for the caller's timeout
+(`TestKnownIssueActionWaitsForAServerThatIsPausedAfterAMove`).
 
 **Tests.** `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, and their counterparts in `actions.test.ts`.

@@ -6,9 +6,10 @@
 
 **Cause.** The gateway dropped a connection with 64 MiB of unsent replies, and the client then repeated all its queries.
 
-**Fix.** A query whose result would take the unsent replies above 48 MiB gets `overloaded`, which both clients retry with a smaller window.
+**Fix.** A query whose result would take the unsent replies above 48 MiB, or above the connection's memory, gets `overloaded`, which both clients retry with a smaller window.
 
 **Cost.** A refused query has run in vain, and counts twice in the metric of requests: as answered, and as refused.
 The replies of mutations cannot be refused, so over 64 MiB of those still end a connection. They made progress in the same test.
 
-**Test.** `TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection`.
+**Tests.** `TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection`, and `TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory`.
+`TestUnreadRepliesEndTheirConnection` keeps its assertions, but now sends mutations in place of queries.

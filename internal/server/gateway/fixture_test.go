@@ -95,6 +95,9 @@ var program = functiontest.Program{
 	"keys:copy": newKeyFunction(function.Query, func(_ *function.Call, _, value []byte) function.Outcome {
 		return function.Outcome{Value: bytes.Clone(value)}
 	}),
+	"keys:getInMutation": newKeyFunction(function.Mutation, func(_ *function.Call, _, value []byte) function.Outcome {
+		return function.Outcome{Value: value}
+	}),
 	"users:getSubject": newKeyFunction(function.Query, func(call *function.Call, _, value []byte) function.Outcome {
 		return function.Outcome{Value: encodeJSON([]string{strings.Trim(call.Identity["sub"], `"`), string(value)}), ClaimsRead: []string{"sub"}}
 	}),

@@ -32,7 +32,7 @@ const (
 )
 
 var errRepliesUnread = function.NewError(errorcode.Overloaded,
-	"this result and the connection's unsent replies exceed %d bytes; repeat the query after reading them", maxQueuedQueryBytes)
+	"this result and the connection's unsent replies exceed %d bytes or the connection's memory; repeat the query after reading them", maxQueuedQueryBytes)
 
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
@@ -90,9 +90,17 @@ func (c *connection) queueResponse(response *protocol.Response) {
 	}
 }
 
-// canQueueQueryReply accepts a reply of any size unless a backlog of replies precedes it.
+// canQueueQueryReply accepts a reply of any size unless unsent output precedes it.
 func (c *connection) canQueueQueryReply(reply *protocol.Response) bool {
-	return c.lines == nil || len(*c.lines) <= maxBatchBytes || len(*c.lines)+getPayloadBytes(reply) <= maxQueuedQueryBytes
+	queuedBytes := 0
+	if c.lines != nil {
+		queuedBytes = len(*c.lines)
+	}
+	pendingBytes := queuedBytes + getPayloadBytes(reply)
+	if queuedBytes > maxBatchBytes && pendingBytes > maxQueuedQueryBytes {
+		return false
+	}
+	return c.backlogBytes+queuedBytes <= maxBatchBytes || reserveOutput(&c.memory, &c.outputCharge, c.backlogBytes, pendingBytes) == nil
 }
 
 // appendResponse closes the connection instead, if it has no memory for response. The client then

@@ -27,9 +27,30 @@ func TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection(t *testing.T) {
 		return s.countDisconnections("slow_reader") > 0 || current[resourceSubscriptions] == 1 && current[resourceRequests] == 0
 	})
 	require.Zero(t, s.countDisconnections("slow_reader"))
-	replyCount, refusalCount := 0, 0
+	slow.expectRepliesAndRefusals(queryCount)
+}
+
+func TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory(t *testing.T) {
+	s := startSmallServer(t)
+	// All queries are admitted before the first reply, since a connection at its memory limit refuses new ones.
+	const queryCount = 200
+	slow, resume := s.dial(), s.stallKeyA()
+	for index := range queryCount {
+		slow.send(fmt.Sprintf(`{"type":"query","id":%d,%s}`, index+1, formatCopy(0)))
+	}
+	s.waitForUsage(usage{resourceConnections: 1, resourceRequests: queryCount})
+	resume()
+	waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 0 })
+	require.Zero(t, s.countDisconnections(string(errorcode.Overloaded)))
+	replyCount := slow.expectRepliesAndRefusals(queryCount)
+	require.Less(t, replyCount*testValueBytes, testBudgetBytes/2, "the connection's memory and its socket hold the unread replies")
+}
+
+// expectRepliesAndRefusals reads the answers of queryCount queries, of which some must be retryable refusals.
+func (r *rawSocket) expectRepliesAndRefusals(queryCount int) (replyCount int) {
+	t, refusalCount := r.t, 0
 	for replyCount+refusalCount < queryCount {
-		response, err := slow.receive()
+		response, err := r.receive()
 		require.NoError(t, err)
 		switch response.Type {
 		case protocol.TypeReply:
@@ -42,6 +63,7 @@ func TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection(t *testing.T) {
 	}
 	require.Positive(t, replyCount)
 	require.Positive(t, refusalCount)
+	return replyCount
 }
 
 // The socket stands for a proxy that buffers each message for a client that reads nothing, and so answers no ping.

@@ -298,6 +298,12 @@ describe("proxies", { skip }, () => {
         return response.on("error", () => undefined).resume();
       }
       const kept = [await openStream("/v1/subscribe?maxStalenessMs=60000"), await openStream("/http/slow")];
+      await t.test("known issue, expected to fail: an EventSource leaves a paused server within 2 s", async () => {
+        const [startTime, minRetryDelayMs] = [performance.now(), 250];
+        const stream = await openStream("/v1/subscribe");
+        await new Promise((resolve) => stream.once("close", resolve));
+        assert.throws(() => assert.ok(performance.now() - startTime + minRetryDelayMs <= 2000));
+      });
       // An error status would close an EventSource permanently, so the proxy repeats an unanswered request.
       const plain = await openStream("/v1/subscribe?function=unanswered");
       await new Promise((resolve) => plain.once("close", resolve));
