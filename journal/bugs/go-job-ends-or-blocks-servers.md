@@ -8,7 +8,7 @@
   ends undecided returns its lease, so an outage counts for nothing. A run that is a second past its time limit is abandoned with its snapshot, and a successor stores the failure.
   Once a function has an abandoned run, its runs give up their processors whenever no goroutine computes, which shows that they do not loop.
 - **Failed attempt.** Giving up the processor of every run that sleeps let a burst of long jobs exceed the processors, which `TestBurstOfLongJobsCommits` noticed.
-- **Remaining.** Runs that loop keep their function's share of the processors, so its further jobs wait for a restart. They take at most 16 of the 128 slots.
+- **Remaining.** Runs that loop keep their function's share of the processors, so its further jobs wait for a restart. They wait in the function's [backlog](slow-job-backlog-outlasts-snapshots.md).
 - **Cost.** One more commit for up to 128 jobs at each takeover. If that server dies too, those in progress wait for a lease of 10 s. A goroutine for each attempt.
 - **Test.** `TestMutationThatEndsItsServersIsKeptAsFailed`, `TestUndecidedAttemptOfAnOverdueMutationIsNoExpiredLease`, `TestBlockedMutationFailsAndHoldsUpNeitherJobsNorTheShutdown` and
   `TestLoopingMutationsLeaveSlotsToOtherJobs`.

@@ -39,6 +39,9 @@ func (p *Pool) IsSlow(flow *Flow) bool {
 	return flow.isSlow(now)
 }
 
+// GetProcessorShare returns the number of processors that the long jobs of one caller get for one cause.
+func (p *Pool) GetProcessorShare() int { return max(1, p.getProcessorCount()/2) }
+
 // GetLength returns the number of jobs of flow that wait.
 func (p *Pool) GetLength(flow *Flow) (jobCount int) {
 	p.mutex.Lock()

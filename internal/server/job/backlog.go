@@ -1,7 +1,9 @@
 package job
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/server/function"
@@ -10,7 +12,7 @@ import (
 // capacityCheckInterval is how often a backlog looks for free capacity.
 const capacityCheckInterval = 20 * time.Millisecond
 
-// noCapacityError means that this server runs as many actions of a function as it can, or that actions are paused.
+// noCapacityError means that this server has as many runs of a function as it admits, or that actions are paused.
 type noCapacityError struct {
 	functionName string
 	callee       function.Function
@@ -18,13 +20,14 @@ type noCapacityError struct {
 
 func (e noCapacityError) Error() string { return "no capacity for another run of " + e.functionName }
 
-// addToBacklog keeps the claimed key until its action has capacity. Each function has a backlog of its own, so the jobs of a
+// addToBacklog keeps the claimed key until its function has capacity. Each function has a backlog of its own, so the jobs of a
 // service that hangs hold up neither the scan nor other functions. The job stays due, so a standby with capacity takes over.
 func (r *Runner) addToBacklog(ctx context.Context, shortage noCapacityError, key []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	keys, isDraining := r.backlogs[shortage.functionName]
-	r.backlogs[shortage.functionName] = append(keys, key)
+	index, _ := slices.BinarySearchFunc(keys, key, bytes.Compare) // the scan may have added later jobs meanwhile
+	r.backlogs[shortage.functionName] = slices.Insert(keys, index, key)
 	if !isDraining {
 		r.tasks.Go(func() { r.drainBacklog(ctx, shortage.functionName, shortage.callee) })
 	}
@@ -41,31 +44,28 @@ func (r *Runner) tryJoinBacklog(functionName string, key []byte) bool {
 	return exists
 }
 
-// takeFromBacklog returns up to maxCount keys. It removes the backlog instead if that is empty.
+// takeFromBacklog returns up to maxCount keys. It removes the backlog if that has fewer, so that later jobs start without delay.
 func (r *Runner) takeFromBacklog(functionName string, maxCount int) (taken [][]byte, exists bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	keys := r.backlogs[functionName]
-	if len(keys) == 0 {
+	if len(keys) < max(1, maxCount) {
 		delete(r.backlogs, functionName)
-		return nil, false
+		return keys, false
 	}
-	count := min(maxCount, len(keys))
-	r.backlogs[functionName] = keys[count:]
-	return keys[:count:count], true
+	r.backlogs[functionName] = keys[maxCount:]
+	return keys[:maxCount:maxCount], true
 }
 
 func (r *Runner) drainBacklog(ctx context.Context, functionName string, callee function.Function) {
-	for ctx.Err() == nil {
+	for exists := true; exists && ctx.Err() == nil; {
 		time.Sleep(capacityCheckInterval)
-		if !r.isPauseOver() {
+		if callee.Kind().Has(function.Effects) && !r.isPauseOver() {
 			time.Sleep(maintenanceInterval)
 			continue
 		}
-		keys, exists := r.takeFromBacklog(functionName, r.Actions.CountAdmissibleJobs(functionName, callee))
-		if !exists {
-			return
-		}
+		var keys [][]byte
+		keys, exists = r.takeFromBacklog(functionName, r.countAdmissibleJobs(functionName, callee))
 		for _, key := range keys {
 			if r.isStandby() {
 				r.releaseClaim(key, outcomeRetried)

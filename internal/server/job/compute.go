@@ -23,24 +23,22 @@ const (
 	abandonMargin = time.Second
 	// maxYieldedCount bounds the workers of the pool that the abandoned runs of one function keep without a processor.
 	maxYieldedCount = 1024
-	// maxRunCountBesideAbandoned bounds the slots of a function whose abandoned runs may keep all its processors. Further jobs are deferred.
-	maxRunCountBesideAbandoned = maxConcurrentCount / 8
 )
 
 // errAbandoned ends the transaction of a run whose attempt has continued without it.
 var errAbandoned = errors.New("the run was abandoned")
 
-var errBehindAbandonedRuns = errors.New("the function has runs that cannot be stopped, and further runs that wait for a CPU")
-
 // computation runs the function of one transaction in the fair queue, so that scheduled mutations take turns with the work of
 // clients. They have one cause, whose cap leaves processors to clients, and each function is a caller.
 type computation struct {
 	*Runner
-	ctx     context.Context       // ends with the timeout of the transaction
-	abandon func(*function.Error) // see attempt.abandon
+	ctx         context.Context       // ends with the timeout of the transaction
+	abandon     func(*function.Error) // see attempt.abandon
+	handleYield func()                // is called when checkRun frees the processor of the run
 	// busyTime is the duration of the last run, with its waits for a processor but without its waits for storage.
 	busyTime       time.Duration
 	blockStartTime time.Time
+	pausedTime     time.Duration // of the last run once it had started: its waits for storage, and then for a processor
 
 	// workerMutex guards the fields below for checkRun.
 	workerMutex sync.Mutex
@@ -54,9 +52,9 @@ type blockingSnapshot interface{ SetBlocker(cache.Blocker) }
 
 // functionState is what the runs of one function share.
 type functionState struct {
+	admissionState
 	flow           batch.Flow
-	runCount       atomic.Int64 // of runs that are queued or in progress
-	abandonedCount atomic.Int64 // of those
+	abandonedCount atomic.Int64 // of runs in progress
 }
 
 func (r *Runner) getFunctionState(functionName string) *functionState {
@@ -70,13 +68,8 @@ func (r *Runner) getFunctionState(functionName string) *functionState {
 
 // runFunction sets the clock of call once it has a processor, and runs callee. It gives up the wait when c.ctx ends.
 func (c *computation) runFunction(name string, callee function.Function, call *function.Call) (outcome function.Outcome, err error) {
-	c.busyTime = 0
+	c.busyTime, c.pausedTime = 0, 0
 	state := c.getFunctionState(name)
-	runCount, abandonedCount := state.runCount.Add(1), state.abandonedCount.Load()
-	defer state.runCount.Add(-1)
-	if abandonedCount > 0 && runCount-abandonedCount > maxRunCountBesideAbandoned {
-		return function.Outcome{}, errBehindAbandonedRuns
-	}
 	defer func(startTime time.Time) { c.busyTime += time.Since(startTime) }(time.Now())
 	var isTaken atomic.Bool
 	done, snapshot := make(chan struct{}), call.Snapshot.(blockingSnapshot)
@@ -97,7 +90,9 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 		defer snapshot.SetBlocker(nil)
 		startTime := time.Now()
 		outcome, err = callee.Run(call)
-		c.Monitor.GetMeter(name, callee.Kind()).Record(call, &outcome, err, time.Since(startTime))
+		runTime := time.Since(startTime)
+		c.Monitor.GetMeter(name, callee.Kind()).Record(call, &outcome, err, runTime)
+		c.recordComputeTime(state, runTime-c.pausedTime)
 	}))
 	for expired := c.ctx.Done(); ; {
 		select {
@@ -129,6 +124,7 @@ func (c *computation) watchNativeRun(state *functionState, timeLimit time.Durati
 			return
 		}
 	}
+	c.recordComputeTime(state, timeLimit)
 	state.abandonedCount.Add(1)
 	defer state.abandonedCount.Add(-1)
 	abandoned <- function.NewError(errorcode.FunctionTimeout, "the function ran longer than the limit of %v without a table call, and cannot be stopped", timeLimit)
@@ -159,6 +155,7 @@ func (c *computation) checkRun(state *functionState) (isInFunction bool) {
 	if !c.hasYielded && abandonedCount > 0 && abandonedCount < maxYieldedCount && cpuclock.CountCompetitors() <= 0 {
 		c.hasYielded = true
 		c.worker.BeginBlocking()
+		c.handleYield()
 	}
 	return true
 }
@@ -188,6 +185,7 @@ func (c *computation) BeginBlocking() {
 func (c *computation) EndBlocking() {
 	c.busyTime -= time.Since(c.blockStartTime)
 	c.worker.EndBlocking()
+	c.pausedTime += time.Since(c.blockStartTime)
 	c.workerMutex.Lock()
 	defer c.workerMutex.Unlock()
 	c.isReading = false

@@ -42,6 +42,9 @@ type attempt struct {
 	isAbandoned bool
 	guard       guardState
 	slotTimer   *time.Timer // releases the attempt's slot; nil before the first run
+	// See admission.go.
+	isAdmitted       bool
+	releaseAdmission func() // lets another job of the function start; it may be repeated, on any goroutine
 
 	job             *jobstore.Job       // as last read
 	schedule        recurrence.Schedule // of job, if it is recurring
@@ -60,7 +63,7 @@ type jobChange struct {
 	isDelayed  bool        // for another run of its recurring action
 }
 
-// abandonment passes an attempt, with its slot, to a successor.
+// abandonment passes an attempt, with its slot and its admission, to a successor.
 type abandonment struct {
 	successor *attempt
 	failure   *function.Error
@@ -69,7 +72,7 @@ type abandonment struct {
 // runAttempt makes one attempt of the job at key, for which the caller has taken a slot, and releases that slot. It returns a lease with
 // outcomeLeased, and an error with outcomeRetried. It does not wait for a run that cannot be stopped.
 func (r *Runner) runAttempt(ctx context.Context, key []byte) (outcome, *lease, error) {
-	first := &attempt{Runner: r, key: key, abandoned: make(chan abandonment, 1)}
+	first := &attempt{Runner: r, key: key, abandoned: make(chan abandonment, 1), releaseAdmission: func() {}}
 	rand.Read(first.seed[:])
 	type commitResult struct {
 		change jobChange
@@ -115,6 +118,8 @@ func (a *attempt) commitCurrentJob(ctx context.Context) (jobChange, error) {
 
 // finish stores a failure of the job. change and err are from commitWithGuard.
 func (a *attempt) finish(ctx context.Context, change jobChange, err error) (outcome, *lease, error) {
+	a.releaseAdmission()
+	defer a.releaseGuardClaim()
 	if failure := findFailure(err); failure != nil {
 		change, err = a.commitFailure(failure)
 	}
@@ -134,7 +139,7 @@ func (a *attempt) finish(ctx context.Context, change jobChange, err error) (outc
 		return outcomeCommitted, nil, nil
 	case errors.Is(err, errJobGone):
 		return outcomeLost, nil, nil
-	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.Is(err, errBehindAbandonedRuns) && !errors.As(err, new(noCapacityError)):
+	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated) && !errors.As(err, new(noCapacityError)):
 		a.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
 	return outcomeRetried, nil, err
@@ -171,7 +176,8 @@ func findFailure(err error) *function.Error {
 	return nil
 }
 
-// commitJob tries again with a longer timeout if the function, with its waits for a CPU, used it up.
+// commitJob tries again with a longer timeout if the function, with its waits for a CPU, used it up. That needs a new admission,
+// since the runs of the function may have become slower.
 func (a *attempt) commitJob(ctx context.Context) (jobChange, error) {
 	for timeout := storageTimeout; ; {
 		lifetime, cancel := context.WithTimeout(ctx, timeout)
@@ -183,7 +189,7 @@ func (a *attempt) commitJob(ctx context.Context) (jobChange, error) {
 		if err == nil || a.isAbandoned || findFailure(err) != nil || compute.busyTime < timeout/2 || ctx.Err() != nil {
 			return change, err
 		}
-		timeout = storageTimeout + 2*compute.busyTime
+		timeout, a.isAdmitted = storageTimeout+2*compute.busyTime, false
 	}
 }
 
@@ -235,15 +241,22 @@ func (a *attempt) runFunction(compute *computation, snapshot function.Snapshot, 
 	if callee.Kind().Has(function.Effects) {
 		return a.listLeaseWrites(callee, call.Arguments, snapshot, at)
 	}
+	if !a.tryAdmit() {
+		return change, nil, noCapacityError{a.job.Function, callee}
+	}
 	if _, isNative := callee.(function.Native); isNative && a.guard.lease == nil {
 		if change, writes, err := a.listGuardWrites(snapshot); writes != nil || err != nil {
 			return change, writes, err
 		}
 	}
 	call.Origin = function.Origin{Logger: a.Logger, Function: a.job.Function, RequestID: a.job.ID}
+	compute.handleYield = a.releaseAdmission
 	result, err := compute.runFunction(a.job.Function, callee, &call)
 	if err != nil {
 		return change, nil, err
+	}
+	if compute.ctx.Err() == nil { // otherwise commitJob repeats the run, and no other job may take its admission first
+		a.releaseAdmission()
 	}
 	if result.Thrown != nil {
 		return change, nil, result.Thrown

@@ -25,6 +25,7 @@ type suspicion struct {
 type guardState struct {
 	isDecided, isSuspect bool
 	lease                *guardLease // nil unless the attempt holds one
+	hasClaim             bool        // of the key of lease
 }
 
 // guardLease is the lease of a mutation.
@@ -97,7 +98,15 @@ func (a *attempt) commitWithGuard(ctx context.Context) (jobChange, error) {
 		return change, err
 	}
 	a.guard.lease, a.key = change.guard, change.guard.leased.GetQueueKey()
+	a.guard.hasClaim = a.claimJob(a.key) // so that this server does not count the expiry of a lease whose attempt is in progress
 	return a.commitJob(ctx)
+}
+
+// releaseGuardClaim lets the scan find the lease, if that is still stored.
+func (a *attempt) releaseGuardClaim() {
+	if a.guard.hasClaim {
+		a.releaseClaim(a.key, outcomeLost)
+	}
 }
 
 // releaseGuard ends the lease of a mutation, if the attempt has one. After an error the lease expires instead.

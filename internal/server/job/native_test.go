@@ -183,3 +183,45 @@ func TestLoopingMutationsLeaveSlotsToOtherJobs(t *testing.T) {
 		return err == nil && counts == `{"healthy":1}`
 	}, 5*time.Minute, 100*time.Millisecond)
 }
+
+func TestOverdueMutationsAreLeasedOnlyOnceTheyCanRun(t *testing.T) {
+	const jobCount = 32
+	var startCount atomic.Int64
+	unblocked := make(chan struct{})
+	c := newGoCluster(t, func() *readset.App {
+		return newHookedApp(func() error {
+			startCount.Add(1)
+			<-unblocked
+			return nil
+		})
+	})
+	for range jobCount {
+		c.MustCall(t, "jobs:scheduleHook", "")
+	}
+	c.schedule(`{"name":"last"}`)
+	c.newIdleRunner(c.store)
+	c.startRunnerOn(c.store, time.Hour)
+	defer close(unblocked)
+	require.Eventually(t, func() bool { // the scan has then passed all jobs
+		counts, err := c.Call("jobs:count", "")
+		return err == nil && counts == `{"last":1}` && startCount.Load() > 0
+	}, catalogtest.Timeout, time.Millisecond)
+	leased, err := c.listJobs(job.Filter{State: jobstore.Running})
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(leased), processorCount)
+}
+
+func TestServerDoesNotCountTheExpiryOfItsOwnLease(t *testing.T) {
+	var startCount atomic.Int64
+	c := newGoCluster(t, func() *readset.App {
+		return newHookedApp(func() error {
+			startCount.Add(1)
+			time.Sleep(time.Second)
+			return nil
+		})
+	})
+	c.MustCall(t, "jobs:scheduleHook", "")
+	c.startRunnerOn(c.store, 250*time.Millisecond)
+	c.requireCounts(0, `{}`)
+	require.EqualValues(t, 1, startCount.Load())
+}

@@ -1,0 +1,15 @@
+# A backlog of slow jobs outlasted its snapshots and leases
+
+- **Found by** an independent test of the leases of Go jobs.
+- **Symptom.** Of 128 Go jobs of 3 s on two processors, 14 committed in the first minute and one in the next 140 s, while the server kept running them. With jobs of 0.5 s
+  that were due at a start, up to 38 were stored as having ended their servers, though none had ended. The second symptom came with [those leases](go-job-ends-or-blocks-servers.md).
+- **Cause.** Up to 128 attempts took a snapshot, and perhaps a lease, and then waited for a CPU. The wait exceeded the 10 s of a lease, and then the 20 s in which a snapshot can commit.
+- **Fix.** A function is admitted as many runs as its share of the processors computes in 2 s, by the mean of its recent runs. A function that has not run yet gets one run for each
+  of those processors, and all slow functions together get two shares. Further jobs wait as keys in the function's backlog, as actions do, so they also leave the slots to other
+  functions. An attempt whose transaction times out needs a new admission. A server does not count the expiry of a lease whose attempt it is still making.
+- **Rejected.** Taking the snapshot once the job has a processor. A run gives up its processor at each read that misses the cache, so all 128 would start and then wait with their snapshots.
+- **Failed attempt.** Starting all admissible jobs of a backlog at once lost their order, which `TestLongJobsStartInTheOrderOfTheirTimes` noticed. Counting a blocked Go run
+  until it was abandoned made a healthy job wait for more than a minute behind 150 blocked ones. A run that gives up its processor now gives up its admission.
+- **Cost.** The first burst of a function on a server waits for the backlog's next check, which is every 20 ms. The server holds the key of each job in a backlog.
+- **Test.** `TestBacklogOfSlowJobsRunsAtRecentSnapshots`, `TestBacklogOfSlowJobsLeavesSlotsToOtherFunctions`, `TestOverdueMutationsAreLeasedOnlyOnceTheyCanRun` and
+  `TestServerDoesNotCountTheExpiryOfItsOwnLease`.
