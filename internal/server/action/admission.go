@@ -48,12 +48,12 @@ type admission struct {
 	// See growth.go.
 	waiters       list.List    // of *waiter, oldest first
 	overdraftRoot *Reservation // nil unless total exceeds limitBytes
-	hasExemptRoot map[shareKey]bool
+	exemptRoots   map[shareKey]*Reservation
 }
 
 func (a *admission) initialize(limitBytes int) {
 	a.limitBytes, a.byFunction, a.byCaller = cmp.Or(limitBytes, DefaultMemoryBytes), map[string]usage{}, map[budget.CallerKey]usage{}
-	a.hasExemptRoot = map[shareKey]bool{}
+	a.exemptRoots = map[shareKey]*Reservation{}
 }
 
 func (a *admission) close() {
@@ -146,7 +146,7 @@ func (r *Runner) reserve(functionName string, callee function.Function, caller b
 	case !a.isWithinFunctionShare(reservation, startBytes):
 		return nil, function.NewError(errorcode.Overloaded, "%d actions are running on this server, %d of them %s; the action did not start",
 			a.total.runCount, a.byFunction[functionName].runCount, functionName)
-	case !a.isWithinCallerShare(reservation, startBytes), a.hasExemptRoot[shareKey{caller: caller}]: // its started runs may wait for memory
+	case !a.isWithinCallerShare(reservation, startBytes), a.exemptRoots[shareKey{caller: caller}] != nil: // its started runs may wait for memory
 		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; the action did not start", a.byCaller[caller].runCount)
 	}
 	reservation.root = reservation

@@ -52,6 +52,11 @@ func (a *admission) serveWaiters() {
 	if a.total.byteCount <= a.limitBytes {
 		a.overdraftRoot = nil
 	}
+	for _, root := range a.exemptRoots {
+		if !slices.ContainsFunc(root.exemptions, func(key shareKey) bool { return a.isShareExceeded(key, 0) }) {
+			a.endExemptions(root)
+		}
+	}
 	for element := a.waiters.Front(); element != nil; {
 		waiting, next := element.Value.(*waiter), element.Next()
 		if isDecided, err := waiting.tryGrant(); isDecided {
@@ -85,13 +90,21 @@ type shareKey struct {
 	caller       budget.CallerKey
 }
 
+// isShareExceeded reports whether byteCount more would take the holder key beyond its share. It requires the mutex.
+func (a *admission) isShareExceeded(key shareKey, byteCount int) bool {
+	freeBytes := a.limitBytes - a.total.byteCount - byteCount
+	if key.caller == (budget.CallerKey{}) {
+		return a.byFunction[key.functionName].byteCount+byteCount > functionGrowthShare*freeBytes
+	}
+	return a.byCaller[key.caller].byteCount+byteCount > callerShare*freeBytes
+}
+
 // listExceededShares returns the holders of s that byteCount more would take beyond their shares. It requires the mutex.
 func (a *admission) listExceededShares(s *Reservation, byteCount int) (exceeded []shareKey) {
-	freeBytes := a.limitBytes - a.total.byteCount - byteCount
-	if a.byFunction[s.functionName].byteCount+byteCount > functionGrowthShare*freeBytes {
+	if a.isShareExceeded(shareKey{functionName: s.functionName}, byteCount) {
 		exceeded = append(exceeded, shareKey{functionName: s.functionName})
 	}
-	if s.caller != (budget.CallerKey{}) && a.byCaller[s.caller].byteCount+byteCount > callerShare*freeBytes {
+	if s.caller != (budget.CallerKey{}) && a.isShareExceeded(shareKey{caller: s.caller}, byteCount) {
 		exceeded = append(exceeded, shareKey{caller: s.caller})
 	}
 	return exceeded
@@ -104,11 +117,11 @@ func (a *admission) tryAllowShares(s *Reservation, byteCount int) bool {
 		return true
 	}
 	exceeded := a.listExceededShares(s, byteCount)
-	if slices.ContainsFunc(exceeded, func(key shareKey) bool { return a.hasExemptRoot[key] }) {
+	if slices.ContainsFunc(exceeded, func(key shareKey) bool { return a.exemptRoots[key] != nil }) {
 		return false
 	}
 	for _, key := range exceeded {
-		a.hasExemptRoot[key] = true
+		a.exemptRoots[key] = s.root
 	}
 	s.root.exemptions = exceeded
 	return true
@@ -117,7 +130,7 @@ func (a *admission) tryAllowShares(s *Reservation, byteCount int) bool {
 // endExemptions requires the mutex.
 func (a *admission) endExemptions(root *Reservation) {
 	for _, key := range root.exemptions {
-		delete(a.hasExemptRoot, key)
+		delete(a.exemptRoots, key)
 	}
 	root.exemptions = nil
 }
@@ -172,9 +185,6 @@ func (s *Reservation) TryAddMemory(byteCount int) bool {
 	previousBytes := s.held.byteCount
 	isDecided, err := s.tryAddMemory(byteCount)
 	if s.held.byteCount < previousBytes {
-		if len(s.root.exemptions) > 0 && len(a.listExceededShares(s, 0)) == 0 {
-			a.endExemptions(s.root)
-		}
 		a.serveWaiters()
 	}
 	return isDecided && err == nil

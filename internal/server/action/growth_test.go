@@ -83,6 +83,28 @@ func TestOnlyTheCallerBeyondItsShareWaitsForMemory(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Zero(t, runner.admission.getUsage())
-		require.Empty(t, runner.admission.hasExemptRoot)
+		require.Empty(t, runner.admission.exemptRoots)
 	})
+}
+
+func TestCallerIsAdmittedOnceOtherRunsHaveFreedItsShare(t *testing.T) {
+	const limitBytes, growthBytes = 64 << 20, 20 << 20
+	runner := NewRunner(Config{MemoryBytes: limitBytes})
+	defer runner.Shutdown(0)
+	reserve := func() (*Reservation, error) {
+		return runner.reserve("app:download", &functiontest.Function{}, budget.CallerKey{Name: "user"})
+	}
+	fast, _ := reserve()
+	defer fast.Release()
+	slow, _ := reserve()
+	defer slow.Release()
+	require.True(t, fast.TryAddMemory(growthBytes))
+	require.True(t, slow.TryAddMemory(growthBytes), "one run may exceed the share")
+	_, err := reserve()
+	require.ErrorContains(t, err, "overloaded")
+
+	fast.Release()
+	next, err := reserve()
+	require.NoError(t, err)
+	next.Release()
 }
