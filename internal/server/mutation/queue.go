@@ -48,10 +48,11 @@ func (x *transaction) canQueue() bool {
 		return false
 	}
 	frontier, overdue := x.cache.GetFrontier(), kv.SubtractDuration(attempt.Snapshot.Timestamp, keyWaitTimeout)
-	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
-	return frontier.GetMinimum() >= overdue ||
-		!isStalled(kv.Span{Start: attempt.Requests[0].GetRoutingKey()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
-			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
+	if frontier.GetMinimum() >= overdue {
+		return true
+	}
+	_, isStalled := findNeededSpan(attempt, attempt.Requests[0], func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) })
+	return !isStalled
 }
 
 func (x *transaction) fitsInGroup(attempt *kv.Transaction) bool {

@@ -118,3 +118,33 @@ func (t *Transactor) checkWrittenKeys(writes []kv.Pair) error {
 	}
 	return nil
 }
+
+// checkHeldKeys returns the error of an abandoned run if the only member could not commit attempt because of a held key.
+func (x *transaction) checkHeldKeys(attempt *kv.Transaction) error {
+	only := x.members[0]
+	span, isHeld := findNeededSpan(attempt, only.request, x.cache.IsHeld)
+	if !isHeld {
+		return nil
+	}
+	if cause := (BlockedError{key: string(span.Start)}); only.failsIfBlocked && x.IsBlocked(cause) {
+		return cause
+	}
+	x.unconfirmedReads = nil
+	return &cache.StalledError{Span: span}
+}
+
+// findNeededSpan returns the first span that satisfies isMatch among the record of request and the reads and writes of attempt.
+func findNeededSpan(attempt *kv.Transaction, request kv.Request, isMatch func(kv.Span) bool) (span kv.Span, isFound bool) {
+	if record := (kv.Span{Start: request.GetRoutingKey()}); isMatch(record) {
+		return record, true
+	}
+	if index := slices.IndexFunc(attempt.Reads, isMatch); index >= 0 {
+		return attempt.Reads[index], true
+	}
+	for _, write := range attempt.Writes {
+		if written := (kv.Span{Start: write.Key}); isMatch(written) {
+			return written, true
+		}
+	}
+	return kv.Span{}, false
+}

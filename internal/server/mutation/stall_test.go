@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
@@ -123,5 +124,47 @@ func TestMutationsWaitForALockInDoubtWithoutTheirOtherKeys(t *testing.T) {
 		assert.False(t, f.transactor.IsBlocked(cause))
 		group.Wait()
 		f.requireValue(t, newRequest("increment", "depot"), strconv.Itoa(waiterCount+2))
+	})
+}
+
+func TestTransactionsThatNeedAHeldKeyGiveUpTheirTurns(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const waiterCount, runTime = 40, 30 * time.Millisecond
+		newIncrement := func(otherKey string) Body {
+			return func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+				value, err := snapshot.Get([]byte("hot"))
+				time.Sleep(runTime)
+				count, _ := strconv.Atoi(string(value))
+				value = []byte(strconv.Itoa(count + 1))
+				return []kv.Pair{{Key: []byte("hot"), Value: value}, {Key: []byte(otherKey), Value: value}}, err
+			}
+		}
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			result, err := commit()
+			if errors.Is(err, kv.ErrUnavailable) {
+				time.Sleep(time.Second)
+			}
+			return result, err
+		}
+		var group sync.WaitGroup
+		for range waiterCount {
+			group.Go(func() {
+				_, err := f.transactor.Transact(2*testTimeout, newIncrement("x"))
+				assert.NoError(t, err)
+			})
+		}
+		// The next two transactions conflict with the second commit, and are the last in the queue when the region stalls.
+		time.Sleep(runTime * 3 / 2)
+		group.Go(func() {
+			_, err := f.transactor.TryTransact(testTimeout/2, newIncrement("x"))
+			assert.ErrorAs(t, err, new(BlockedError))
+		})
+		time.AfterFunc(2*runTime, func() { time.AfterFunc(testTimeout, f.store.StallSpan(kv.Span{Start: []byte("x")})) })
+		startTime := time.Now()
+		_, err := f.transactor.Transact(testTimeout, newIncrement("a"))
+		assert.NoError(t, err)
+		assert.Less(t, time.Since(startTime), 3*keyWaitTimeout)
+		group.Wait()
+		f.requireValue(t, newRequest("increment", "hot"), strconv.Itoa(waiterCount+2))
 	})
 }

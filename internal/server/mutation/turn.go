@@ -21,7 +21,7 @@ type turn struct {
 
 // awaitTurn returns once the earlier transactions that write keys of attempt have had their turns. Calls of Transact and
 // requests of clients do not wait for each other here, so that a burst of jobs delays a client's write by one job. It may move the
-// only member to a queue instead.
+// only member to a queue instead. If attempt needs a held key after the wait, it ends the turn and returns an error.
 func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 	if x.mode != modeSolo || x.turn != nil || len(attempt.Writes) > maxQueuedKeyCount || x.joinQuickOwner(attempt) {
 		return nil
@@ -41,6 +41,12 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 		}
 		if x.joinQuickOwner(attempt) {
 			return nil
+		}
+		if err := x.checkHeldKeys(attempt); err != nil {
+			// Each such transaction in the queue would delay its successors by keyWaitTimeout. It takes another turn later.
+			x.queues.endTurn(current)
+			x.turn = nil
+			return err
 		}
 		only.priority = x.newPriority() // its age would put it ahead of the writers that have queued in storage meanwhile
 	}
