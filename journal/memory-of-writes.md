@@ -91,4 +91,4 @@ profile and the code, the Raft entries of two checkpoints and the recent commits
 
 - A refused mutation has wasted the part of its run before the refusal. Callers that retried every half second got 4,876 refusals for 71 commits.
 - Under that combined load, few large calls succeed, since runs that each hold a part of their memory leave only the exempt run to proceed. Queries wait without a limit on their number, so they get most of the turns.
-- A large transaction in doubt keeps its memory, and so can get other large transactions of its node refused.
+- A transaction in doubt keeps its memory. Beyond [three times the limit](bugs/transactions-in-doubt-refuse-writes.md), such transactions get the others of their node refused.

@@ -534,6 +534,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Totals were stored as rows](total-row-imported.md)
 - [An internal transaction did not recognize its own commit](transact-misses-own-commit.md)
 - [A transaction returned the result of its last run, and not of the run that committed](transaction-returns-result-of-last-run.md)
+- [Transactions in doubt got the writes of healthy regions refused](transactions-in-doubt-refuse-writes.md)
 - [Import and export waited without end for a paused server](transfer-hangs-on-paused-server.md)
 - [A truncated CSV file is imported (open)](truncated-csv.md)
 - [Two nodes of one region could both be drained](two-drained-nodes-lose-majority.md)

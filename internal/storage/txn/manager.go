@@ -136,6 +136,7 @@ type transaction struct {
 	phaseTime, deadline time.Duration
 	prepareTimestamps   map[uint64]kv.Timestamp // that the other participants have reported, by region id
 	recovery            *recovery
+	awaitedRegionIDs    []uint64 // whose silence has stalled its recovery, for Config.Memory
 	lease               lease
 	mergeCount          int // of the Manager, when the timestamp was requested
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,9 @@ func requireEmptyMemory(t *testing.T, memory *Memory) {
 	require.Zero(t, memory.smallBytes.Load())
 	require.Zero(t, memory.largeBytes)
 	require.Empty(t, memory.largeByPriority)
+	require.Zero(t, memory.stalledSmallBytes)
+	require.Zero(t, memory.stalledLargeBytes)
+	require.Empty(t, memory.stalledCountByRegion)
 }
 
 func TestFirstPartReservesTheWholeTransaction(t *testing.T) {
@@ -82,4 +86,61 @@ func TestCommittedRequestIsNotRefusedForMemory(t *testing.T) {
 	l.send(retry)
 	l.finishScans()
 	l.requireState(retry, wire.TransactionState_DUPLICATE, 0)
+}
+
+func withOtherRegion(regionID uint64) prepareOption {
+	return func(prepare *wire.Prepare) {
+		prepare.Participants = []*wire.Participant{{RegionId: leftRegionID}, {RegionId: regionID}}
+	}
+}
+
+func stallRecoveries(l *testLeader) {
+	l.advanceTime(maxRecoveryDelay)
+	l.advanceTime(maxRecoveryDelay)
+}
+
+func TestStalledTransactionsCountOnlyAgainstThoseOfTheirRegions(t *testing.T) {
+	const lostRegionID, healthyRegionID = 100, 101
+	for _, valueBytes := range []int{maxSmallBytes / 2, 2 * maxSmallBytes} {
+		l, _ := newLeadersOfOneNode(t)
+		var number uint64
+		newNextPrepare := func(otherRegionID uint64) *wire.Prepare {
+			number++
+			return newPrepare(number, withTerm(l.Term), withOtherRegion(otherRegionID), withValue(fmt.Sprint("a", number), valueBytes))
+		}
+		var inDoubt []*wire.Prepare
+		for range testMemoryBytes / valueBytes {
+			inDoubt = append(inDoubt, newNextPrepare(lostRegionID))
+			l.prepare(200+number, inDoubt[len(inDoubt)-1])
+		}
+		early := newNextPrepare(healthyRegionID)
+		l.send(early)
+		l.requireFailure(early, wire.Failure_OVERLOADED, true)
+
+		stallRecoveries(l)
+		blocked, healthy := newNextPrepare(lostRegionID), newNextPrepare(healthyRegionID)
+		l.send(blocked)
+		l.requireFailure(blocked, wire.Failure_OVERLOADED, true)
+		l.prepare(300, healthy)
+
+		for _, prepare := range append(inDoubt, healthy) {
+			l.resolve(prepare, 400)
+		}
+		l.applyAll()
+		requireEmptyMemory(t, l.memory)
+	}
+}
+
+func TestStalledTransactionsOfManyRegionsAreBounded(t *testing.T) {
+	l, _ := newLeadersOfOneNode(t)
+	newPrepareOfLostRegion := func(number uint64) *wire.Prepare {
+		return newPrepare(number, withTerm(l.Term), withOtherRegion(100+number), withValue(fmt.Sprint("a", number), testMemoryBytes))
+	}
+	for number := range uint64(maxStalledFactor + 1) {
+		l.prepare(200+number, newPrepareOfLostRegion(number+1))
+		stallRecoveries(l)
+	}
+	last := newPrepareOfLostRegion(maxStalledFactor + 2)
+	l.send(last)
+	l.requireFailure(last, wire.Failure_OVERLOADED, true)
 }

@@ -112,11 +112,16 @@ func (m *Manager) recoverTransaction(t *transaction) {
 	if isPolling {
 		participants = participants[:1]
 	}
+	var awaitedRegionIDs []uint64
 	for _, participant := range participants {
 		if isPolling || !m.isKnownToBePrepared(t, participant) {
 			query := &wire.QueryTransaction{RegionId: participant.RegionId, Id: wire.NewTransactionID(t.id), AskingRegionId: regionID}
 			m.Leader.AskParticipant(participant, query, t.recovery.attemptCount > 1)
+			awaitedRegionIDs = append(awaitedRegionIDs, participant.RegionId)
 		}
+	}
+	if t.isRecoveryStalled() {
+		m.Memory.setAwaitedRegions(t, awaitedRegionIDs)
 	}
 	m.commitIfAllPrepared(t)
 }
