@@ -138,6 +138,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A server that was cut off from storage kept its event streams](event-stream-on-isolated-server.md)
 - [Event streams and pages left a failed server late](event-streams-leave-late.md)
 - [A lock in doubt on an evicted key delayed the pushes of other keys](evicted-lock-blocks-herd.md)
+- [After a burst, one slow action got its caller refused on an idle server](exemption-outlasts-its-cause.md)
 - [Expired derived ids dropped a queue at a restart](expired-derived-ids-drop-queue.md)
 - [The alert for expired requests missed ids over a day old](expired-requests-alert-is-silent.md)
 - [A subscription to the oldest rows of an expiring table scanned all expired rows again and again](expired-rows-scanned-again.md)
@@ -404,6 +405,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [One recurring run in doubt stopped all recurring jobs](recurring-run-in-doubt-stops-others.md)
 - [Variables and causes reached callers and the log](redaction-missed-encodings.md)
 - [A Go query that inspected a `readset.Field` by reflection had wrong results](reflection-saw-origin-of-field.md)
+- [The refusal of a retry said that the mutation did not commit](refusal-denies-earlier-commit.md)
 - [After a restore, the retry of a committed mutation got `not_found`](refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](refused-fetch-no-backoff.md)
 - [Each start of a refused Go upgrade paused the running servers](refused-go-upgrade-pauses-servers.md)
@@ -473,6 +475,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A process whose seeds were all silent logged no cause](silent-seeds-are-not-logged.md)
 - [Slow callbacks got ever older results as current](slow-callback-not-stale.md)
 - [A slow disk kept its leaderships after those of its peers had been slow](slow-disk-has-no-successor.md)
+- [A backlog of slow jobs outlasted its snapshots and leases](slow-job-backlog-outlasts-snapshots.md)
 - [Slow jobs on one row delay the writes of clients to it](slow-jobs-delay-writes.md)
 - [A large result on a slow link never arrived](slow-link-livelock.md)
 - [A server on a slow link kept its clients if they were one caller](slow-link-of-one-caller.md)
@@ -494,6 +497,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A stalled Go client skipped the `Stale` update before a late value](stalled-client-skips-stale.md)
 - [Stalled mutations searched the log of writes every 50 ms](stalled-mutations-poll-the-log.md)
 - [A leader that was blocked in a write to Pebble kept its region](stalled-pebble-sync.md)
+- [Mutations that needed a stalled region kept others on the same key waiting](stalled-transactions-hold-turns.md)
 - [One user of a lost region blocked a per-user query for all users](stalled-user-blocks-other-users.md)
 - [An action that had started was refused the capacity to finish](started-action-is-refused-capacity.md)
 - [An action that had run was reported as not started](started-action-reports-a-refusal.md)

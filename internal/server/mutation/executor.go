@@ -231,17 +231,17 @@ func toFailure(err error) *function.Error {
 	case errors.Is(err, kv.ErrRequestExpired):
 		failure.Code, failure.Message = errorcode.RequestExpired, "requestId is older than the retained request records; whether it committed earlier is unknown"
 	case errors.Is(err, kv.ErrConflict), errors.Is(err, kv.ErrKeyExists):
-		failure.Code, failure.Message = errorcode.Conflict, "the mutation kept conflicting with others until its timeout, and did not commit"
+		failure.Code, failure.Message = errorcode.Conflict, "the mutation kept conflicting with others until its timeout; this attempt did not commit"
 	case errors.Is(err, kv.ErrTooLate):
 		failure.Code, failure.Message = errorcode.Conflict, "in every attempt until its timeout, a row that the mutation read expired, or a time that it checked passed, before it could commit"
 	case errors.Is(err, kv.ErrTimeUnconfirmed):
-		failure.Code, failure.Message = errorcode.Unavailable, "the mutation did not commit: "+kv.ErrTimeUnconfirmed.Error()
+		failure.Code, failure.Message = errorcode.Unavailable, "this attempt did not commit: "+kv.ErrTimeUnconfirmed.Error()
 	case errors.Is(err, kv.ErrOverloaded):
-		failure.Code, failure.Message = errorcode.Overloaded, "storage is overloaded; the mutation did not commit"
+		failure.Code, failure.Message = errorcode.Overloaded, "storage is overloaded; this attempt did not commit"
 	case errors.Is(err, kv.ErrInvalid):
 		failure.Code, failure.Message = errorcode.InvalidRequest, err.Error()
 	case classifyRetry(err) != "":
-		failure.Code, failure.Message = errorcode.Unavailable, "storage is unavailable; the mutation did not commit"
+		failure.Code, failure.Message = errorcode.Unavailable, "storage is unavailable; this attempt did not commit"
 	}
 	return failure
 }

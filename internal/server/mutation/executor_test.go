@@ -603,3 +603,10 @@ func FuzzDecodeRecord(f *testing.F) {
 		require.Equal(t, decoded.encode(), again.encode())
 	})
 }
+
+// An earlier attempt with the same request id may have committed.
+func TestRetryableErrorSpeaksOnlyOfItsAttempt(t *testing.T) {
+	for _, err := range []error{kv.ErrConflict, kv.ErrTimeUnconfirmed, kv.ErrOverloaded, kv.ErrUnavailable} {
+		require.Contains(t, toFailure(err).Message, "this attempt did not commit")
+	}
+}
