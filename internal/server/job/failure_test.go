@@ -131,7 +131,7 @@ func TestDeployThatBreaksJobsLosesNone(t *testing.T) {
 		errorcode.InvalidArguments: `export const execute = mutation({ args: { name: v.string(), added: v.number() }, handler() {} });`,
 		errorcode.NotFound:         ``,
 		errorcode.InvalidRequest:   `export const execute = query(() => {});`,
-		errorcode.LimitExceeded:    `export const execute = mutation({ args: { name: v.string() }, handler: (ctx) => record(ctx, "x".repeat(3 << 20)) });`,
+		errorcode.LimitExceeded:    `export const execute = mutation({ args: { name: v.string() }, handler: (ctx) => record(ctx, "x".repeat(1 << 10).repeat(3 << 10)) });`,
 	} {
 		t.Run(string(expectedCode), func(t *testing.T) {
 			c := newTypeScriptCluster(t)
