@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -94,6 +95,15 @@ func (c *connection) close(cause error) {
 		status = ws.StatusGoingAway
 	}
 	go closeSocket(c.socket, status)
+}
+
+// wasReset reports whether the socket of a closed connection has ended without a close frame or a drain line. That is no evidence
+// against its server: a proxy may have restarted, and a killed server refuses a dial at once. See journal/overload.md.
+func (c *connection) wasReset() bool {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	_, isSocketError := errors.AsType[*net.OpError](c.closeCause)
+	return c.drainCause == nil && (isSocketError || errors.Is(c.closeCause, io.EOF) || errors.Is(c.closeCause, io.ErrUnexpectedEOF))
 }
 
 // closeSocket sends a close frame if the socket accepts it soon. It does not wait for the answer.

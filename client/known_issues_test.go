@@ -78,23 +78,6 @@ func TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage(t *testing.T) {
 	})
 }
 
-// The second resume follows 10 to 70 s after the first. See journal/overload.md.
-func TestKnownIssueResetOfASocketCostsTwoResumes(t *testing.T) {
-	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
-		m.connect(Options{URLs: testURLs[:2]})
-		for socket := range m.servers[testURLs[0]].sockets {
-			_ = socket.Close()
-		}
-		m.advanceTime(2 * maxFailbackDelay)
-		require.Equal(m.t, testURLs[0], m.currentURL)
-		var violation error
-		if len(m.disconnects) > 1 {
-			violation = fmt.Errorf("one reset ended %d connections", len(m.disconnects))
-		}
-		knownissue.ExpectFailure(m.t, violation)
-	})
-}
-
 // See journal/bugs/action-waits-for-silent-server.md.
 func TestKnownIssueActionWaitsForAServerThatIsPausedAfterAMove(t *testing.T) {
 	runWithMocks(t, testURLs[:2], func(m *mockCluster) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
@@ -217,13 +218,66 @@ func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.connectPastFirstServer()
 		m.silenceServers([]string{testURLs[0], testURLs[2]})
-		for socket := range m.servers[testURLs[1]].sockets {
-			require.NoError(m.t, socket.Close())
-		}
+		m.resetSockets(testURLs[1])
 		m.advanceTime(minBackoff + 2*stepDelay)
 		require.Len(m.t, m.disconnects, 1)
 		require.Equal(m.t, testURLs[1], m.currentURL)
 	})
+}
+
+func (m *mockCluster) resetSockets(serverURL string) {
+	for socket := range m.servers[serverURL].sockets {
+		require.NoError(m.t, socket.Close())
+	}
+}
+
+func TestResetOfASocketCostsOneResumeOnTheSameServer(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:2]})
+		m.advanceTime(maxBackoff)
+		m.resetSockets(testURLs[0])
+		m.advanceTime(2 * maxFailbackDelay)
+		require.Equal(m.t, testURLs[0], m.currentURL)
+		require.Len(m.t, m.disconnects, 1)
+		require.Zero(m.t, m.servers[testURLs[1]].dialCount)
+	})
+}
+
+func TestClientLeavesAServerThatHasFailedWithItsSocket(t *testing.T) {
+	for name, test := range map[string]struct {
+		failServer func(*mockCluster)
+		maxDelay   time.Duration // after the backoff
+	}{
+		"refuses dials": {func(m *mockCluster) {
+			m.servers[testURLs[0]].isDown = true
+			m.resetSockets(testURLs[0])
+		}, time.Millisecond},
+		"ignores dials": {func(m *mockCluster) {
+			m.silenceServers(testURLs[:1])
+			m.resetSockets(testURLs[0])
+		}, stepDelay},
+		"resets the next socket too": {func(m *mockCluster) {
+			m.resetSockets(testURLs[0])
+			m.advanceTime(time.Second)
+			m.resetSockets(testURLs[0])
+		}, minBackoff},
+		"sends a close frame": {func(m *mockCluster) {
+			for socket := range m.servers[testURLs[0]].sockets {
+				_, err := socket.Write(ws.MustCompileFrame(protocol.NewCloseFrame(ws.StatusGoingAway, "")))
+				require.NoError(m.t, err)
+			}
+		}, time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+				m.connect(Options{URLs: testURLs[:2]})
+				m.advanceTime(maxBackoff)
+				test.failServer(m)
+				m.advanceTime(minBackoff + test.maxDelay)
+				require.Equal(m.t, testURLs[1], m.currentURL)
+			})
+		})
+	}
 }
 
 func TestClientDialsASingleURLAgainAtOnceAfterABadAnswer(t *testing.T) {

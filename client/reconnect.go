@@ -26,7 +26,7 @@ func getMaxBackoff(failureCount int) time.Duration {
 func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
 func (c *Client) maintainConnection() {
-	var last server // of the last connection or attempt
+	var last server // of the last connection, which races dial last; none after a reset
 	var successor *dialedSocket
 	var targetURLs []string
 	for failureCount := 0; c.lifetime.Err() == nil; failureCount++ {
@@ -51,6 +51,9 @@ func (c *Client) maintainConnection() {
 			successor, backoffStartTime = closed.successor, time.Now()
 			if time.Since(startTime) >= maxBackoff {
 				failureCount = 0
+				if closed.wasReset() {
+					last = server{}
+				}
 			}
 		}
 		if ctx.Err() != nil {

@@ -99,6 +99,27 @@ test("a client returns to the server that it has lost if no other answers", asyn
   assert.deepEqual(errors, [`lost the connection to ${servers[1]!.url}`]);
 });
 
+for (const [ending, expectedIndex, ageMs, endConnection] of [
+  ["a reset", 0, 5000, ({ socket }: MockConnection) => socket.terminate()],
+  ["the reset of a new connection", 1, 0, ({ socket }: MockConnection) => socket.terminate()],
+  ["a close frame", 1, 5000, ({ socket }: MockConnection) => socket.close(1001)],
+] as const) {
+  test(`after ${ending}, a client resumes on ${expectedIndex === 0 ? "the same" : "another"} server`, async (t) => {
+    let nowMs = Date.now();
+    t.mock.method(Date, "now", () => nowMs);
+    const { servers } = await connectToFirst(t, [{}, {}]);
+    const original = await servers[0]!.accept();
+    const subscribe = await original.receive();
+    nowMs += ageMs;
+    endConnection(original);
+    assert.deepEqual(await (await servers[expectedIndex]!.accept()).receive(), subscribe);
+    assert.deepEqual(
+      servers.map((server) => server.countConnections()),
+      [2 - expectedIndex, expectedIndex],
+    );
+  });
+}
+
 test("a move passes a server that refuses", async (t) => {
   const { servers } = await connectToFirst(t, [{}, { version: 2 }, {}]);
   const connection = await servers[0]!.accept();

@@ -280,9 +280,11 @@ export class Connection {
       }
       this.#watchdog.recordMessage();
     };
-    dialed.listen(handleMessage, handlePart, () =>
-      this.#failOver(attempt, new Error(`lost the connection to ${this.url}`)),
-    );
+    dialed.listen(handleMessage, handlePart, (wasReset) => {
+      // A reset is no evidence against the server: a proxy may have restarted, and a killed server refuses a dial at once.
+      if (wasReset && this.#attempt === attempt && isStable(attempt)) this.#previous = undefined;
+      this.#failOver(attempt, new Error(`lost the connection to ${this.url}`));
+    });
   }
 
   #handleLine(attempt: Attempt, text: string): void {
@@ -456,8 +458,7 @@ export class Connection {
 
   #failOver(attempt: Attempt, cause: Error, extraDelayMs?: number): void {
     if (this.#attempt !== attempt) return;
-    const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= MAX_BACKOFF_MS;
-    if (isStable) this.#failureCount = 0;
+    if (isStable(attempt)) this.#failureCount = 0;
     const delayMs = Math.max(0, getBackoffMs(this.#failureCount++, extraDelayMs));
     this.#server = this.#listCandidates()[0]!;
     this.#scheduleConnect(delayMs);
@@ -480,6 +481,10 @@ export class Connection {
     clearTimeout(this.#timers.get(name));
     this.#timers.set(name, setTimeout(callback, delayMs));
   }
+}
+
+function isStable(attempt: Attempt): boolean {
+  return Date.now() - (attempt.connectedAt ?? Infinity) >= MAX_BACKOFF_MS;
 }
 
 function hasRoom({ hello: { avoid = false, delayMs = 0 } }: DialedSocket): boolean {

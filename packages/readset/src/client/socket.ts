@@ -6,6 +6,8 @@ import { PROTOCOL_VERSION, type ConnectionLine, type HelloLine } from "./protoco
 import type { Server } from "./servers.js";
 
 const NORMAL_CLOSURE = 1000;
+/** The code of a close event without a close frame. */
+const ABNORMAL_CLOSURE = 1006;
 const CLOSE_TIMEOUT_MS = 1000;
 /** A forward step of the device's clock counts as a suspension up to this size. The servers accept ids that far ahead. */
 const MAX_CLOCK_STEP_MS = 3600_000;
@@ -72,12 +74,17 @@ export class DialedSocket {
     this.#socket.send(text);
   }
 
-  /** Passes on every message, from the hello on. `onPart` reports progress within a large one. */
-  listen(onMessage: (data: string) => void, onPart: () => void, onClose: () => void): void {
+  /**
+   * Passes on every message, from the hello on. `onPart` reports progress within a large one. `wasReset` means that the
+   * socket has ended without a close frame.
+   */
+  listen(onMessage: (data: string) => void, onPart: () => void, onClose: (wasReset: boolean) => void): void {
     this.#setMessageHandler(onMessage, onPart);
-    this.#socket.onerror = this.#socket.onclose = onClose;
+    this.#socket.onerror = () => onClose(true);
+    this.#socket.onclose = (event?: { code?: number }) =>
+      onClose((event?.code ?? ABNORMAL_CLOSURE) === ABNORMAL_CLOSURE);
     this.#messages.splice(0).forEach(onMessage);
-    if (!this.isOpen) onClose();
+    if (!this.isOpen) onClose(false);
   }
 
   close(code = NORMAL_CLOSURE): void {
