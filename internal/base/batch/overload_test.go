@@ -1,11 +1,15 @@
 package batch
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // On two processors, one running job caps its caller, who then leaves the ring in the middle of each turn.
@@ -93,5 +97,73 @@ func TestLateHeartbeatsPrecedeAllOtherWork(t *testing.T) {
 			sleepFor(100 * time.Millisecond)
 		}
 		require.Less(t, heartbeats.getStatistics().maxWaitTime, 2*maxHeartbeatDelay)
+	})
+}
+
+// windowedCaller models a client in overload: it has at most two attempts, and a refused one keeps its slot until its retry.
+type windowedCaller struct {
+	flow         Flow
+	cause        *Flow
+	work         *workload
+	pendingCount atomic.Int32
+}
+
+const modelClientWindowSize = 2
+
+func (c *windowedCaller) addMutation() {
+	if c.pendingCount.Add(1) <= modelClientWindowSize {
+		c.sendAttempt()
+	}
+}
+
+func (c *windowedCaller) sendAttempt() { c.work.pool.AddTo(Route{Mutation, c.cause, &c.flow}, c) }
+
+func (c *windowedCaller) RunJob(w *Worker) {
+	if w.IsOverdue() {
+		time.AfterFunc(time.Second, c.sendAttempt)
+		return
+	}
+	c.work.RunJob(w)
+	if c.pendingCount.Add(-1) >= modelClientWindowSize {
+		c.sendAttempt()
+	}
+}
+
+// A server sees only two mutations of a client with a backlog, and all those of a client that sends few. If the latter cost more, as
+// postings do through their re-runs, fewer commits fit than with the offered mix. See journal/overload.md.
+func TestKnownIssueOverloadFavorsCostlyMutationsOfLightCallers(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		const (
+			capacityPerSecond = 800 // of the offered mix, in which one mutation in 100 takes 26 times as long
+			loadFactor        = 5
+			duration          = 20 * time.Second
+		)
+		var commonCause, rareCause Flow
+		common := &workload{pool: pool, computeTime: 2 * time.Millisecond}
+		rare := &workload{pool: pool, computeTime: 2 * time.Millisecond}
+		reruns := &workload{pool: pool, route: Route{Class: Update}, computeTime: 2 * time.Millisecond}
+		callers := make([]windowedCaller, 2000)
+		for index := range callers {
+			callers[index].cause, callers[index].work = &commonCause, common
+		}
+		chargedCount := 0
+		for index := range int(duration.Seconds()) * capacityPerSecond * loadFactor {
+			if index%100 == 0 {
+				(&windowedCaller{cause: &rareCause, work: rare}).addMutation()
+			} else {
+				callers[index%len(callers)].addMutation()
+			}
+			for ; chargedCount < rare.getStatistics().endedCount; chargedCount++ {
+				reruns.addJobs(25)
+			}
+			time.Sleep(time.Second / (capacityPerSecond * loadFactor))
+		}
+		commitCount := common.getStatistics().endedCount + chargedCount
+		var violation error
+		if fraction := float64(commitCount) / (capacityPerSecond * duration.Seconds()); fraction < 0.85 {
+			violation = fmt.Errorf("goodput is %.2f of the capacity, with %d costly mutations among %d", fraction, chargedCount, commitCount)
+		}
+		require.Greater(t, chargedCount, 2*commitCount/100, "the cause is the mix")
+		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -198,6 +198,30 @@ func TestServerThatIsCutOffWhileTheOthersAreLateStillMovesItsClients(t *testing.
 	require.Zero(t, remainingCount)
 }
 
+// A server without a backlog admits all mutations of its clients, and the slower servers must push those commits too. The samples
+// follow a trace at twice the capacity. See journal/overload.md.
+func TestKnownIssueOverloadMovesClientsToAServerWithoutABacklog(t *testing.T) {
+	const duration = time.Second
+	backlogged := Sample{LoadDelay: 2 * time.Second, AdmissionDelay: 2 * time.Second, ConnectionCount: 4250}
+	view := &View{ReadTime: 1}
+	var lastPlan Plan
+	for _, sample := range []Sample{backlogged, backlogged, {ConnectionCount: 4250}} {
+		other := new(Balancer)
+		lastPlan = other.Plan(duration, sample, &View{})
+		view.Leases = append(view.Leases, other.DescribeServer(duration))
+	}
+	_, remainingCount := runBalancer(new(Balancer), duration, view, lastPlan.GetReportedDelay() == 0, func(elapsed time.Duration) Sample {
+		sample := backlogged
+		sample.Delay = elapsed * 7 / 10
+		return sample
+	})
+	var violation error
+	if remainingCount < backlogged.ConnectionCount {
+		violation = fmt.Errorf("%d clients left while three of four servers had a backlog", backlogged.ConnectionCount-remainingCount)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 // A server without CPU samples rarely, and each round of moves waits for the departures of the last.
 func TestKnownIssueStarvedServerMovesItsClientsSlowly(t *testing.T) {
 	const starvedInterval = 500 * time.Millisecond
