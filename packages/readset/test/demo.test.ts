@@ -20,7 +20,12 @@ async function openTab(server: number, truck: number, width = 1280): Promise<Pag
   const tab = await browser.newPage({ viewport: { width, height: 720 } });
   tab.on("pageerror", (error) => pageErrors.push(error));
   await waitUntil(async () => {
-    await tab.goto(`${pageUrl}/?server=${server}&truck=000-T000${truck}`);
+    await tab.goto("about:blank"); // ends the dials of the last load
+    const [firstSocket] = await Promise.all([
+      tab.waitForEvent("websocket"),
+      tab.goto(`${pageUrl}/?server=${server}&truck=000-T000${truck}`),
+    ]);
+    assert.equal(new URL(firstSocket.url()).port, new URL(cluster.urls[server - 1]!).port);
     return (await tab.getByText("Live on server").innerText()) === `Live on server ${server}`;
   });
   await tab.locator("[data-load]").first().waitFor();
