@@ -1,6 +1,7 @@
 package readset_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -76,6 +77,14 @@ func TestKnownIssueUncheckedPatchMissesReflection(t *testing.T) {
 		if result := setEqual(isEqual); result != strconv.FormatBool(isEqual) {
 			violation = fmt.Errorf("the subscription has %s, expected %t", result, isEqual)
 		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueZeroFieldIsNotDeeplyEqualToANewField(t *testing.T) {
+	var violation error
+	if !reflect.DeepEqual(readset.Field[string]{}, readset.NewField("")) {
+		violation = errors.New(`reflect.DeepEqual tells the zero Field from NewField("")`)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -7,5 +7,7 @@
   would keep the action running. From cluster version 21 a result has hashes of its arguments and its job, and other arguments are refused.
   A later attempt of the same job is exempt, since it may pass a new answer of a service; but not if it uses the key with two sets of arguments itself.
 - **Rejected.** Making the arguments part of the key lets a retried job commit twice.
+- **Open.** So `ids.forEach(async ...)` loses every call after its first `await`, and the action succeeds (`TestKnownIssueActionDropsTheRestOfAnUnawaitedCallback`).
+  Delivering successes was tried, and let that polling loop run on. Failing the action would also refuse the loser of a `Promise.race`.
 - **Cost.** 33 bytes for each stored result. A webhook that passes the time of day under its event's key now fails on a repeated delivery.
 - **Test.** `TestFailureOfACallWithoutAwaitFailsTheActionUnlessItIsHandled` and `TestOnlyALaterAttemptOfAJobMayChangeTheArgumentsOfAKey`.

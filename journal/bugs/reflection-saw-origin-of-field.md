@@ -10,5 +10,5 @@
 - **Still open:** A function whose result first depends on such a read after its 256th patch has wrong patches until a check meets one. Go has no hook
   for a read by reflection. Rejected by argument: a value that reflection cannot reach makes `DeepEqual` always false, and a member that makes
   reflection panic would end the server if it happened in a query's own goroutine.
-- **Cost:** A `Field` has 8 more bytes. Each server runs each patched function 255 more times.
+- **Cost:** The zero `Field` has a nil slice, so it is not deeply equal to `NewField("")`, as an independent review found. A `Field` has 8 more bytes. Each server runs each patched function 255 more times.
 - **Test:** field_reflection_test.go.
