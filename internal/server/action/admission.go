@@ -139,15 +139,15 @@ func (r *Runner) reserve(functionName string, callee function.Function, caller b
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.isClosed {
-		return nil, function.NewError(errorcode.Unavailable, "the server is shutting down; the action did not start")
+		return nil, function.NewError(errorcode.Unavailable, "the server is shutting down; this request did not start the action")
 	}
 	reservation, startBytes := &Reservation{runner: r, functionName: functionName, caller: caller}, a.getStartBytes(callee)
 	switch {
 	case !a.isWithinFunctionShare(reservation, startBytes):
-		return nil, function.NewError(errorcode.Overloaded, "%d actions are running on this server, %d of them %s; the action did not start",
+		return nil, function.NewError(errorcode.Overloaded, "%d actions are running on this server, %d of them %s; this request did not start the action",
 			a.total.runCount, a.byFunction[functionName].runCount, functionName)
 	case !a.isWithinCallerShare(reservation, startBytes), a.exemptRoots[shareKey{caller: caller}] != nil: // its started runs may wait for memory
-		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; the action did not start", a.byCaller[caller].runCount)
+		return nil, function.NewError(errorcode.Overloaded, "this caller has %d actions running on this server; this request did not start the action", a.byCaller[caller].runCount)
 	}
 	reservation.root = reservation
 	a.admit(reservation, startBytes)

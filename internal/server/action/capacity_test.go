@@ -89,7 +89,7 @@ func TestNestedActionStartsDuringADrain(t *testing.T) {
 	request := mock.receive()
 	go f.stop()
 	f.waitUntil(func() bool {
-		return strings.Contains(f.sendAction("app:leaf", "{}", protocol.NewRequestID()), "the action did not start")
+		return strings.Contains(f.sendAction("app:leaf", "{}", protocol.NewRequestID()), "this request did not start the action")
 	})
 	request.status <- http.StatusOK
 	require.JSONEq(t, `{"value": 3}`, receive(t, answers))

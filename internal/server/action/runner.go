@@ -143,7 +143,7 @@ func (r *Runner) Call(request Request) (function.Outcome, error) {
 func (r *Runner) call(ctx context.Context, request Request, allowsInternal bool) (function.Outcome, error) {
 	at, err := r.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
-		return function.Outcome{}, function.NewError(errorcode.Unavailable, "storage is unavailable; the action did not start")
+		return function.Outcome{}, errStartUnavailable
 	}
 	callee, err := r.findCallee(at, &request, allowsInternal)
 	if err != nil {
