@@ -280,6 +280,30 @@ describe("proxies", { skip }, () => {
   });
 
   for (const setup of [SETUPS[0]!, SETUPS[2]!]) {
+    test(`${setup.name} lets an EventSource retry while no server answers`, async (t) => {
+      const server = createHttpServer(({ url }, response) => {
+        if (url === "/readyz") response.end();
+        else if (!url!.includes("paused")) response.destroy();
+      }).listen(0, "127.0.0.1");
+      t.after(() => server.close().closeAllConnections());
+      await once(server, "listening");
+      const serverUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+      const url = await startProxy(t, setup, [serverUrl, serverUrl]);
+      const ca = await readFile(certificateFile);
+      async function sendRequest(parameters: string, accept: string): Promise<IncomingMessage> {
+        const request = get(`${url}/v1/subscribe?${parameters}`, { ca, agent: false, headers: { accept } });
+        return ((await once(request, "response")) as [IncomingMessage])[0].resume();
+      }
+      for (const parameters of ["function=paused", "function=failed", "maxStalenessMs=60000"]) {
+        const { statusCode, headers } = await sendRequest(parameters, "text/event-stream");
+        assert.deepEqual(
+          [statusCode, headers["content-type"], headers["access-control-allow-origin"]],
+          [200, "text/event-stream", "*"],
+        );
+      }
+      assert.equal((await sendRequest("function=failed", "*/*")).statusCode, 502);
+    });
+
     test(`${setup.name} ends only the silent event streams that have no lease`, { timeout: 45_000 }, async (t) => {
       let unansweredCount = 0;
       const server = createHttpServer(({ url }, response) => {
