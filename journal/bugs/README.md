@@ -16,6 +16,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`advance` to a future timestamp was never answered](advance-future-timestamp.md)
 - [Stores whose addresses had all changed never found each other](all-addresses-change.md)
 - [One anonymous client kept the others of its address waiting](anonymous-clients-share-a-queue.md)
+- [An answered `fetch` with a signal was disconnected when its action returned](answered-fetch-is-disconnected.md)
 - [`localeCompare` sorted by Unicode 6.2](apostrophe-collation.md)
 - [An archive without `archive.json` was healthy, and could not be restored](archive-without-marker.md)
 - [Two archives with equal names shared one hold](archives-share-a-hold.md)
@@ -404,6 +405,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A lost queue region stopped all recurring jobs that a deploy changed](recurring-jobs-share-an-update.md)
 - [One recurring run in doubt stopped all recurring jobs](recurring-run-in-doubt-stops-others.md)
 - [Variables and causes reached callers and the log](redaction-missed-encodings.md)
+- [A variable with a line break was not redacted once it was in a URL](redaction-misses-trimmed-value.md)
 - [A Go query that inspected a `readset.Field` by reflection had wrong results](reflection-saw-origin-of-field.md)
 - [The refusal of a retry said that the mutation did not commit](refusal-denies-earlier-commit.md)
 - [After a restore, the retry of a committed mutation got `not_found`](refusal-hides-restored-commit.md)

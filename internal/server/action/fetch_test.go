@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
@@ -229,11 +230,28 @@ func TestFetchWithASignalResolvesBeforeTheBodyArrives(t *testing.T) {
 			const aborted = await fetch(url + "/endless", { signal });
 			await fetch(url + "/endless", { signal });
 			controller.abort();
-			await fetch(url + "/endless", { signal: new AbortController().signal });
 			return [text, await aborted.text().catch((error) => error.name)];
 		});`, url)))
 	f.requireAction(f.admin, "app:run", nil, `["paid", "AbortError"]`)
 	require.NotContains(t, f.log.String(), "is an await missing")
+}
+
+func TestAnsweredFetchWithASignalOutlastsItsHandler(t *testing.T) {
+	t.Parallel()
+	disconnectErr := make(chan error, 1)
+	url := startService(t, func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).Flush()
+		select {
+		case <-time.After(200 * time.Millisecond):
+		case <-request.Context().Done():
+		}
+		disconnectErr <- request.Context().Err()
+	})
+	f := startServer(t, servertest.NewConfig())
+	require.NoError(t, f.deployModule("app", fmt.Sprintf(`export const run = action(async () =>
+		(await fetch(%q, { method: "POST", signal: new AbortController().signal })).status);`, url)))
+	f.requireAction(f.admin, "app:run", nil, `200`)
+	require.NoError(t, <-disconnectErr)
 }
 
 func TestFetchDoesNotRepeatAPostOnABrokenConnection(t *testing.T) {

@@ -20,6 +20,8 @@ const maxDecodingCount = 3
 // of quotes in JSON in JSON in a URL.
 const maxEncodingRatio = 16
 
+var urlWhitespaceRemover = strings.NewReplacer("\t", "", "\r", "", "\n", "")
+
 // span is the range of a match in a text, in bytes.
 type span struct{ start, end int }
 
@@ -38,6 +40,9 @@ func newMatcher(values iter.Seq[string]) *matcher {
 		m.addPattern(value)
 		// A URL parser leaves a "%" of the value as it is, which the decoder then takes for an escape.
 		m.addPattern(decodeEscapes(value, '%', nil))
+		// It also removes tabs and line breaks, and an app may trim a value.
+		m.addPattern(urlWhitespaceRemover.Replace(value))
+		m.addPattern(strings.TrimSpace(value))
 		// After a "%" or a backslash of the text, the decoder may take the start of a value for the rest of an escape.
 		inJSON, _ := jsontext.AppendQuote(nil, value) // it replaces invalid UTF-8
 		inGo, inQuery := strconv.Quote(value), url.QueryEscape(value)

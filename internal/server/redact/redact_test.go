@@ -112,3 +112,9 @@ func TestNameOfTheFunctionIsNotRedacted(t *testing.T) {
 	logger.With("function", "billing:charge").Info("line", "function", "billing")
 	require.Equal(t, 2, strings.Count(output.String(), "function=billing:charge function=[redacted]\n"), output.String())
 }
+
+func TestValueIsRedactedWithoutTheWhitespaceThatAURLLoses(t *testing.T) {
+	AddValue("first-line\r\nsecond-line\n")
+	AddValue(" padded-token ")
+	require.Equal(t, "?key=[redacted]&token=[redacted]", Text("?key=first-linesecond-line&token=padded-token"))
+}

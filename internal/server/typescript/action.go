@@ -279,13 +279,12 @@ func (a *actionRun) waitForCompletion(delay time.Duration) *actionCall {
 	return nil
 }
 
-// abortFetches aborts the requests that the action has not awaited.
+// abortFetches aborts the requests that the action has not awaited. One that has its response completes, since a service may cancel
+// its work at a disconnect.
 func (a *actionRun) abortFetches() {
 	for _, call := range a.calls {
-		if call.isFetch && !errors.Is(context.Cause(call.ctx), errAborted) {
-			if !call.hasResponse {
-				a.abortedFetchCount++
-			}
+		if call.isFetch && !call.hasResponse && !errors.Is(context.Cause(call.ctx), errAborted) {
+			a.abortedFetchCount++
 			call.abort(errAborted)
 		}
 	}
