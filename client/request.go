@@ -207,10 +207,11 @@ func (c *Client) retryRequest(pending *request, cause *Error, isInDoubt bool) {
 	defer c.mutex.Unlock()
 	pending.isRefused = false
 	pending.failureCount++
+	delay := getRetryDelay(cause, pending.failureCount)
 	if cause.Code == errorcode.Overloaded && pending.hasSlot {
-		c.shrinkWindow(pending, cause)
+		c.shrinkWindow(pending, cause, delay)
 	}
-	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() { c.endRetryDelay(pending) })
+	time.AfterFunc(delay, func() { c.endRetryDelay(pending) })
 }
 
 // endRetryDelay does nothing if a new connection has started the next attempt. The request goes behind those that wait for a

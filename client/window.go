@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/list"
+	"time"
 
 	"github.com/readset/readset/internal/protocol"
 )
@@ -12,17 +13,23 @@ const (
 	// windowGrowth is what an answer adds to a window. A refusal takes a whole slot, so a client with a backlog gets one refusal
 	// for four answers.
 	windowGrowth = 0.25
+	// maxAdmissionWait is the longest that a server lets a request wait to start. An attempt that it has not refused by then is
+	// slow for another reason, such as a region without a majority.
+	maxAdmissionWait       = 3 * time.Second
+	windowDoublingInterval = time.Second
 )
 
 // requestWindow bounds the attempts of the queries, or of the mutations, of a Client that has been refused for overload. The
 // server's work of refusing then does not grow with the client's backlog. An attempt needs a slot. The number of slots is
-// unlimited until a refusal, and again from the first answer that finds no request waiting. Client.mutex guards it.
+// unlimited until a refusal, and again from the first answer that finds no request waiting. Slow attempts hold their slots
+// without an answer, so the number also doubles at intervals once the refusals have stopped. Client.mutex guards it.
 // See journal/overload.md.
 type requestWindow struct {
-	lastRefusal *Error // nil while size does not apply
-	size        float64
-	usedCount   int
-	waiting     list.List // of *request, in the order in which they get a slot
+	lastRefusal   *Error // nil while size does not apply
+	size          float64
+	usedCount     int
+	waiting       list.List   // of *request, in the order in which they get a slot
+	doublingTimer *time.Timer // set while size applies
 }
 
 func (c *Client) getWindow(pending *request) *requestWindow {
@@ -34,6 +41,13 @@ func (c *Client) getWindow(pending *request) *requestWindow {
 
 func (w *requestWindow) hasFreeSlot() bool {
 	return w.lastRefusal == nil || float64(w.usedCount+1) <= w.size
+}
+
+func (w *requestWindow) removeLimit() {
+	if w.lastRefusal != nil {
+		w.doublingTimer.Stop()
+		w.lastRefusal, w.doublingTimer = nil, nil
+	}
 }
 
 // acquireSlot reports whether pending has a slot. Otherwise pending is sent once it gets one.
@@ -76,6 +90,10 @@ func (c *Client) releaseSlot(pending *request) {
 		window.waiting.Remove(pending.waitingElement)
 		pending.waitingElement = nil
 	}
+	c.sendWaitingRequests(window)
+}
+
+func (c *Client) sendWaitingRequests(window *requestWindow) {
 	for window.waiting.Len() > 0 && window.hasFreeSlot() {
 		next := window.waiting.Remove(window.waiting.Front()).(*request)
 		next.waitingElement, next.hasSlot, window.usedCount = nil, true, window.usedCount+1
@@ -88,21 +106,49 @@ func (c *Client) growWindow(answered *request) {
 	window := c.getWindow(answered)
 	window.size += windowGrowth
 	if window.waiting.Len() == 0 {
-		window.lastRefusal = nil
+		window.removeLimit()
 	}
 	c.releaseSlot(answered)
 }
 
 // shrinkWindow removes the slot of a request that is retried after a refusal for overload. In a window of minWindowSize the
 // request keeps that slot until its retry instead, so that the server's delay paces the whole backlog.
-func (c *Client) shrinkWindow(refused *request, refusal *Error) {
+func (c *Client) shrinkWindow(refused *request, refusal *Error, retryDelay time.Duration) {
 	window := c.getWindow(refused)
 	size := float64(window.usedCount)
 	if window.lastRefusal != nil {
 		size = min(size, window.size)
+		window.doublingTimer.Stop()
 	}
 	window.lastRefusal, window.size = refusal, max(minWindowSize, size-1)
+	c.scheduleDoubling(window, retryDelay+maxAdmissionWait)
 	if float64(window.usedCount) > window.size {
 		c.releaseSlot(refused)
+	}
+}
+
+func (c *Client) scheduleDoubling(window *requestWindow, delay time.Duration) {
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if window.doublingTimer == timer { // otherwise it was stopped during the wait for the mutex
+			c.doubleWindow(window)
+		}
+	})
+	window.doublingTimer = timer
+}
+
+func (c *Client) doubleWindow(window *requestWindow) {
+	switch {
+	case c.lifetime.Err() != nil:
+	case c.getOpenConnection() == nil: // no refusal can arrive
+		c.scheduleDoubling(window, maxAdmissionWait)
+	case window.waiting.Len() == 0:
+		window.removeLimit()
+	default:
+		window.size *= 2
+		c.scheduleDoubling(window, windowDoublingInterval)
+		c.sendWaitingRequests(window)
 	}
 }

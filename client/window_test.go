@@ -113,3 +113,64 @@ func TestCallsThatEndWhileTheyWaitForASlotWereNotSent(t *testing.T) {
 		require.Zero(m.t, m.client.mutationWindow.usedCount+m.client.mutationWindow.waiting.Len())
 	})
 }
+
+// startSlowAttemptsAfterRefusal leaves a window of minWindowSize whose attempts have just started and get no answer.
+func (m *mockCluster) startSlowAttemptsAfterRefusal(backlogCount int) {
+	m.connect(Options{URLs: testURLs[:1]})
+	m.startMutations(context.Background(), "m:slow", backlogCount)
+	m.answerRequests(refuseAll)
+	m.advanceTime(testRetryDelay + retryGrid)
+	require.Equal(m.t, minWindowSize, m.discardRequests())
+}
+
+// discardRequests returns the number of requests that the current server has got since the last call, and answers none.
+func (m *mockCluster) discardRequests() int {
+	server := m.servers[m.currentURL]
+	count := len(server.requests)
+	server.requests = nil
+	return count
+}
+
+func TestSlowAttemptsBlockNoOtherCallOnceRefusalsStop(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.startSlowAttemptsAfterRefusal(16)
+		m.advanceTime(maxAdmissionWait - windowDoublingInterval)
+		require.Zero(m.t, m.discardRequests(), "attempts while the server may still refuse")
+		for _, expectedCount := range []int{2, 4, 8, 0} {
+			m.advanceTime(windowDoublingInterval)
+			require.Equal(m.t, expectedCount, m.discardRequests())
+		}
+		healthy := m.startMutations(context.Background(), "m:healthy", 100)
+		require.Equal(m.t, 100, m.answerRequests(refuseNone))
+		require.Len(m.t, healthy, 100)
+	})
+}
+
+func TestLateRefusalsKeepTheWindowBounded(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		m.startMutations(context.Background(), "m:m", 200)
+		m.answerRequests(refuseAll)
+		for range 5 {
+			m.advanceTime(testRetryDelay + retryGrid + maxAdmissionWait)
+			require.Equal(m.t, 2*minWindowSize, m.answerRequests(refuseAll))
+		}
+	})
+}
+
+func TestWindowDoesNotGrowWithoutAConnection(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.startSlowAttemptsAfterRefusal(200)
+		server := m.servers[m.currentURL]
+		server.isDown = true
+		for socket := range server.sockets {
+			require.NoError(m.t, socket.Close())
+		}
+		m.advanceTime(time.Minute)
+		server.isDown = false
+		for m.currentURL == "" {
+			m.advanceTime(retryGrid)
+		}
+		require.Contains(m.t, []int{minWindowSize, 2 * minWindowSize}, m.discardRequests(), "a doubling may follow the reconnect at once")
+	})
+}

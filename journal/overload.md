@@ -40,6 +40,8 @@ A collapse starts at a random time, so a row without one, such as 2, may only ha
 | A window for each function | Rare functions would pass the backlog, and they cause the most pushes |
 | Retry the refused request first | Two that are always refused would block the client for ever |
 
+The window also [doubles each second once the refusals have stopped](bugs/request-window-blocks-healthy-calls.md), which the results below predate.
+
 The TypeScript client's queries have the same window. Its mutations had one backoff already, and resend at most 256 after an answer.
 
 Three more changes followed from runs with a reset of all sockets. Their gain was not measured apart.

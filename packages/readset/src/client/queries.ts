@@ -37,7 +37,10 @@ export class QueryRunner {
   readonly #waiting = new Set<PendingQuery>();
   /** The lengths of the large queries in flight, by id. An aborted one counts until its answer. */
   readonly #window = new Map<number, number>();
-  readonly #slots = new RequestWindow<PendingQuery>((query) => this.#send(query));
+  readonly #slots = new RequestWindow<PendingQuery>(
+    (query) => this.#send(query),
+    () => this.connection.isConnected,
+  );
 
   constructor(private readonly connection: Connection) {}
 
@@ -64,12 +67,12 @@ export class QueryRunner {
     if (this.#window.delete(line.id)) this.#sendWindow();
     const query = this.#queries.get(line.id);
     if (!query) return;
-    if (line.type === "error" && line.error.code === "overloaded") this.#slots.shrink(query);
-    else this.#slots.grow(query);
+    if (line.type !== "error" || line.error.code !== "overloaded") this.#slots.grow(query);
     if (line.type === "reply") {
       this.#settle(query, { value: line.value, timestamp: line.timestamp });
     } else if (line.type === "error" && line.error.retryable && line.timestamp === undefined) {
       const delayMs = getBackoffMs(query.failureCount++, line.error.retryAfterMs);
+      if (line.error.code === "overloaded") this.#slots.shrink(query, delayMs);
       query.retryTimer = setTimeout(() => this.#retry(query), delayMs);
     } else if (line.type === "error") {
       this.#settle(query, decodeError(line.error));
@@ -114,6 +117,7 @@ export class QueryRunner {
     this.#queries.delete(query.id);
     this.#waiting.delete(query);
     this.#slots.release(query);
+    if (this.#queries.size === 0) this.#slots.removeLimit(); // its timer would keep the process running
     clearTimeout(query.retryTimer);
     query.signal?.removeEventListener("abort", query.handleAbort);
     query.onSettled(outcome);
