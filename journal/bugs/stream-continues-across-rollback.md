@@ -2,6 +2,7 @@
 
 - **Found:** An independent test of the fixes of lifetimes and backups.
 - **Cause:** A line named only the id of the cluster, which a rollback keeps.
-- **Fix:** It also names a recent term of the oracle, and the cluster must have that term.
-- **Limit:** Disks that were copied while that term ran still have it. Comparing the position with the start of the next term would find that, but a server learns of a term late, and would then refuse valid positions.
-- **Test:** `TestPositionOfADiscardedTermIsNotInTheHistory`.
+- **Fix:** It also names the term of the oracle at its position. The cluster must have that term, and its next term must begin after the position. If the server's feed is behind the position, the line names the feed's term and position instead.
+- **Failed attempt:** The first fix took the term from the description of the cluster, which a server learns late, so it could only check that the term exists. A second test showed that snapshots of running nodes pass that.
+- **Limit:** The next term begins at the stored ceiling, up to a second after the copy, so a position within that second is accepted.
+- **Test:** `TestPositionOfADiscardedTermIsNotInTheHistory`, `TestPositionAfterTheCopyOfARunningTermIsNotInTheHistory`.

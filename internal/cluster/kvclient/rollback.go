@@ -3,11 +3,19 @@ package kvclient
 import (
 	"errors"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // ErrRolledBack means that the stores no longer have the history that the client's feed has followed.
 var ErrRolledBack = errors.New("the storage nodes were rolled back to an earlier copy of their data, so this process has cached rows and code that no longer exist; start it again")
+
+// GetOracleTerms returns the recent terms of the oracle up to end, the position of the feed.
+func (c *Client) GetOracleTerms() (terms wire.OracleTerms, end kv.Timestamp) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.follower.Terms, c.position
+}
 
 // checkHistory closes the client if message proves a rollback. A process cannot continue after one: its cache, its catalog, and the
 // terms by which it orders leaders are all from the discarded history.

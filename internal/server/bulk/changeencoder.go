@@ -8,7 +8,6 @@ import (
 
 	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -56,11 +55,11 @@ func (e *changeEncoder) findTable(version changelog.Version) *schema.Table {
 }
 
 // writeTransactions writes one line for each timestamp of versions, which are sorted by timestamp.
-func (e *changeEncoder) writeTransactions(output io.Writer, info *wire.ClusterInfo, versions []changelog.Version) (err error) {
+func (e *changeEncoder) writeTransactions(output io.Writer, known history, versions []changelog.Version) (err error) {
 	var line []byte
 	for len(versions) > 0 {
 		timestamp := versions[0].Timestamp
-		line = fmt.Appendf(line[:0], `{"timestamp":%d,"cluster":"%s","changes":[`, timestamp, formatHistory(info, timestamp))
+		line = fmt.Appendf(line[:0], `{"timestamp":%d,"cluster":"%s","changes":[`, timestamp, known.formatName(timestamp))
 		for ; len(versions) > 0 && versions[0].Timestamp == timestamp; versions = versions[1:] {
 			if line, err = appendChange(line, e.findTable(versions[0]), versions[0].Pair); err != nil {
 				return err

@@ -42,7 +42,7 @@ const ResumedParameter = "resumed"
 type ChangeLine struct {
 	Timestamp kv.Timestamp    `json:"timestamp,omitempty"` // of a transaction, whose changes are in the same line
 	Resolved  kv.Timestamp    `json:"resolved,omitempty"`
-	Cluster   string          `json:"cluster,omitempty"` // the history that the timestamp belongs to; see formatHistory
+	Cluster   string          `json:"cluster,omitempty"` // the history that the timestamp belongs to; see history.formatName
 	Error     *protocol.Error `json:"error,omitempty"`   // ends the stream
 }
 
@@ -50,6 +50,7 @@ type ChangeLine struct {
 type changeStore interface {
 	changelog.Protector
 	GetClusterInfo() *wire.ClusterInfo
+	GetOracleTerms() (terms wire.OracleTerms, end kv.Timestamp)
 	GetStatus(timeout time.Duration) (*wire.Status, error)
 }
 
@@ -171,8 +172,8 @@ func (c *changeStream) checkPosition(from kv.Timestamp, isTimestamp bool, fromCl
 	case restored.BackupTimestamp < from && from < restored.EndTimestamp:
 		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so it lacks the changes from then up to %s; start again from an export",
 			kv.FormatTime(restored.BackupTimestamp), kv.FormatTime(from))
-	case fromCluster != "" && !hasHistory(c.store.GetClusterInfo(), fromCluster, from):
-		status, err := c.store.GetStatus(storageTimeout) // this server may not have learned of the term yet
+	case fromCluster != "":
+		status, err := c.store.GetStatus(storageTimeout) // this server may not have learned of the last term yet
 		if err != nil || hasHistory(status.Info, fromCluster, from) {
 			return err
 		}
@@ -180,9 +181,14 @@ func (c *changeStream) checkPosition(from kv.Timestamp, isTimestamp bool, fromCl
 			"start again from an export", from, fromCluster)
 	case fromCluster == "" && isTimestamp && restored.EndTimestamp != 0:
 		return function.NewError(errorcode.InvalidRequest, "this cluster was restored to %s, so the position %d may belong to its original; pass the \"cluster\" of the line "+
-			"that had the position, which is %q for a line or an export of this cluster", kv.FormatTime(restored.BackupTimestamp), from, formatHistory(c.store.GetClusterInfo(), 0))
+			"that had the position, which is %q for a line or an export of this cluster", kv.FormatTime(restored.BackupTimestamp), from, c.getHistory().formatName(0))
 	}
 	return nil
+}
+
+func (c *changeStream) getHistory() history {
+	terms, end := c.store.GetOracleTerms()
+	return history{clusterID: c.store.GetClusterInfo().ClusterId, terms: terms, end: end}
 }
 
 // sendWindow sends the transactions that follow the position, and then waits unless more are due.
@@ -213,7 +219,7 @@ func (c *changeStream) sendWindow() error {
 	if err := http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	if err := encoder.writeTransactions(c.output, c.store.GetClusterInfo(), versions); err != nil {
+	if err := encoder.writeTransactions(c.output, c.getHistory(), versions); err != nil {
 		return err
 	}
 	c.position, c.maxWindowLength = scan.To, max(2*(scan.To-from), kv.Timestamp(resolvedInterval.Microseconds()))
@@ -231,7 +237,7 @@ func (c *changeStream) sendResolved(isForced bool) error {
 	if !isForced && time.Since(c.flushTime) < resolvedInterval {
 		return nil
 	}
-	return c.sendLine(ChangeLine{Resolved: c.position, Cluster: formatHistory(c.store.GetClusterInfo(), c.position)})
+	return c.sendLine(ChangeLine{Resolved: c.position, Cluster: c.getHistory().formatName(c.position)})
 }
 
 func (c *changeStream) sendLine(line ChangeLine) error {
