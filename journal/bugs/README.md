@@ -421,6 +421,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The scenario `removed-leader` missed its setup in 1% of seeds](removed-leader-setup.md)
 - [A repair did not end under sustained writes](repair-never-ends-under-writes.md)
 - [A repair started again after its recipient restarted](repair-starts-again.md)
+- [A repeated request was told "the action did not start" after the action had run](repeated-action-was-told-it-did-not-start.md)
 - [The advised repetition of `import --restart` undid writes](repeated-restart-undoes-writes.md)
 - [A repeated `restore --at` mixed two full backups](repeated-restore-mixes-full-backups.md)
 - [A second `setAuth` while offline turned the stored queue off](repeated-set-auth-loses-queue.md)
@@ -432,6 +433,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A replaced machine returned, and fought its successor](replaced-machine-returns.md)
 - [Replies kept a connection's updates from being sent](replies-starve-updates.md)
 - [A region of request records never split by size](request-records-never-split.md)
+- [After an overload, slow calls blocked all other calls of their client](request-window-blocks-healthy-calls.md)
 - [A large reservation blocked rows that its mutation never touched](reservation-covers-unrelated-rows.md)
 - [A killed server's reservation blocked its rows for up to 10 s](reservation-outlives-server.md)
 - [The pattern of a rest parameter counted toward `length`](rest-pattern-length.md)
