@@ -12,6 +12,16 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
+// slowReadStore delays the reads of rows, so that all admitted runs start before the first computes.
+type slowReadStore struct{ kv.Store }
+
+func (s slowReadStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if ranges[0].Span.Start[0] == 'x' {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
 // Each case needs the processors for several times as long as a snapshot or a lease lasts.
 func TestBacklogOfSlowJobsRunsAtRecentSnapshots(t *testing.T) {
 	const jobCount, runTime, snapshotRetention = 2 * maxConcurrentCount, 3 * time.Second, 20 * time.Second
@@ -31,13 +41,13 @@ func TestBacklogOfSlowJobsRunsAtRecentSnapshots(t *testing.T) {
 				var runCount atomic.Int64
 				f.app.Body = func(call *function.Call) (function.Outcome, error) {
 					outcome, err := insertRow(call)
-					if string(call.Arguments) != `"fast"` {
+					if err == nil && string(call.Arguments) != `"fast"` {
 						runCount.Add(1)
 						time.Sleep(runTime)
 					}
 					return outcome, err
 				}
-				f.startRunner(interceptedStore{f.store, func(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+				f.startRunner(interceptedStore{slowReadStore{f.store}, func(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
 					if time.Since(time.UnixMicro(int64(transaction.Snapshot.Timestamp))) > snapshotRetention {
 						return kv.CommitResult{}, kv.ErrSnapshotTooOld
 					}
@@ -74,5 +84,26 @@ func TestBacklogOfSlowJobsLeavesSlotsToOtherFunctions(t *testing.T) {
 		f.store.Write(newNamedJobWrite("other", "fast"))
 		time.Sleep(10 * time.Millisecond)
 		require.Equal(f, 1, f.countRows("fast"))
+	})
+}
+
+func TestCanceledBacklogDelaysNoLaterJob(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			time.Sleep(300 * time.Millisecond)
+			return insertRow(call)
+		}
+		f.startRunner(f.store)
+		var cancellations []kv.Pair
+		for range 2000 {
+			write := newJobWrite("canceled")
+			f.store.Write(write)
+			cancellations = append(cancellations, kv.Pair{Key: write.Key})
+		}
+		time.Sleep(time.Second)
+		f.store.Write(cancellations...)
+		f.store.Write(newJobWrite("later"))
+		time.Sleep(5 * time.Second)
+		require.Equal(f, 1, f.countRows("later"))
 	})
 }

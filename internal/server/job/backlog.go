@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -64,10 +65,14 @@ func (r *Runner) drainBacklog(ctx context.Context, functionName string, callee f
 			time.Sleep(maintenanceInterval)
 			continue
 		}
+		isStandby, maxCount := r.isStandby(), math.MaxInt // a standby releases all keys, whose jobs may be gone
+		if !isStandby {
+			maxCount = r.countAdmissibleJobs(functionName, callee)
+		}
 		var keys [][]byte
-		keys, exists = r.takeFromBacklog(functionName, r.countAdmissibleJobs(functionName, callee))
+		keys, exists = r.takeFromBacklog(functionName, maxCount)
 		for _, key := range keys {
-			if r.isStandby() {
+			if isStandby || r.isStandby() {
 				r.releaseClaim(key, outcomeRetried)
 			} else if !r.startJob(ctx, key, false) {
 				return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/cpuclock"
@@ -28,6 +29,9 @@ const (
 // errAbandoned ends the transaction of a run whose attempt has continued without it.
 var errAbandoned = errors.New("the run was abandoned")
 
+// errResumedTooLate voids a run that gets a processor back only after the timeout of its transaction, and so could not commit.
+var errResumedTooLate = fmt.Errorf("wait for a CPU after a read: %w", kv.ErrUnavailable)
+
 // computation runs the function of one transaction in the fair queue, so that scheduled mutations take turns with the work of
 // clients. They have one cause, whose cap leaves processors to clients, and each function is a caller.
 type computation struct {
@@ -38,7 +42,8 @@ type computation struct {
 	// busyTime is the duration of the last run, with its waits for a processor but without its waits for storage.
 	busyTime       time.Duration
 	blockStartTime time.Time
-	pausedTime     time.Duration // of the last run once it had started: its waits for storage, and then for a processor
+	snapshot       blockingSnapshot // of the last run
+	pausedTime     time.Duration    // of the last run once it had started: its waits for storage, and then for a processor
 
 	// workerMutex guards the fields below for checkRun.
 	workerMutex sync.Mutex
@@ -48,7 +53,10 @@ type computation struct {
 }
 
 // blockingSnapshot is the snapshot of a transaction.
-type blockingSnapshot interface{ SetBlocker(cache.Blocker) }
+type blockingSnapshot interface {
+	SetBlocker(cache.Blocker)
+	Abort(error)
+}
 
 // functionState is what the runs of one function share.
 type functionState struct {
@@ -86,13 +94,16 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 		}
 		call.Coroutine = &w.Coroutine
 		call.WallClock = c.GetTime()
+		c.snapshot = snapshot
 		snapshot.SetBlocker(c)
 		defer snapshot.SetBlocker(nil)
 		startTime := time.Now()
 		outcome, err = callee.Run(call)
 		runTime := time.Since(startTime)
 		c.Monitor.GetMeter(name, callee.Kind()).Record(call, &outcome, err, runTime)
-		c.recordComputeTime(state, runTime-c.pausedTime)
+		if !errors.Is(err, errResumedTooLate) {
+			c.recordComputeTime(state, runTime-c.pausedTime)
+		}
 	}))
 	for expired := c.ctx.Done(); ; {
 		select {
@@ -186,6 +197,9 @@ func (c *computation) EndBlocking() {
 	c.busyTime -= time.Since(c.blockStartTime)
 	c.worker.EndBlocking()
 	c.pausedTime += time.Since(c.blockStartTime)
+	if errors.Is(c.ctx.Err(), context.DeadlineExceeded) {
+		c.snapshot.Abort(errResumedTooLate)
+	}
 	c.workerMutex.Lock()
 	defer c.workerMutex.Unlock()
 	c.isReading = false
