@@ -62,6 +62,7 @@ func TestDeployDoesNotBeginWhileTheRegionOfANewIndexIsLost(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	node.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
 
+	node.Close() // or it might take over the backfill, and abandon it for the region that it still cannot reach
 	recovered := c.startNode()
 	require.NoError(t, c.deploy(recovered, "indexed"))
 	require.Equal(t, `"0"`, recovered.MustCall(t, "items:compare", ""))
@@ -76,6 +77,7 @@ func TestGoUpgradeDoesNotBeginWhileTheRegionOfItsQueueIsLost(t *testing.T) {
 	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{c.store, cancel}, GoApp: c.buildApp(next)})
 	require.ErrorIs(t, node.DeployGoApp(ctx, false), context.Canceled)
 	require.NoError(t, putStatus(old, "open"))
+	node.Close() // or it might take over the upgrade, and abandon it for the region that it still cannot reach
 	c.mustDeployApp(next, false)
 }
 
