@@ -92,6 +92,9 @@ func (c *connection) queueResponse(response *protocol.Response) {
 
 // canQueueQueryReply accepts a reply of any size unless unsent output precedes it.
 func (c *connection) canQueueQueryReply(reply *protocol.Response) bool {
+	if c.isClosing { // queueResponse drops the reply, and nothing would release a charge after discardOutput
+		return true
+	}
 	queuedBytes := 0
 	if c.lines != nil {
 		queuedBytes = len(*c.lines)

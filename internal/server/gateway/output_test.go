@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/testing/knownissue"
@@ -44,6 +45,27 @@ func TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory(t *testin
 	require.Zero(t, s.countDisconnections(string(errorcode.Overloaded)))
 	replyCount := slow.expectRepliesAndRefusals(queryCount)
 	require.Less(t, replyCount*testValueBytes, testBudgetBytes/2, "the connection's memory and its socket hold the unread replies")
+}
+
+func TestQueryThatOutlastsABlockedConnectionLeavesNoCharge(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := queueReplies(s, 10)
+	resume := s.store.StallSpan(kv.Span{Start: getStorageKey("stalled")})
+	s.write("other", "1") // moves the snapshot past the frontier of the span
+	socket.send(`{"type":"query","id":100,"function":"keys:get","args":{"key":"stalled"}}`)
+	socket.send(formatSubscribe(101, "keys:get", "b")) // the server reads lines in order
+	waitUntil(t, func() bool {
+		current := s.limits.getServerUsage()
+		return current[resourceSubscriptions] == 2 && current[resourceRequests] == 1
+	})
+	c := s.registry.listConnections()[0]
+	require.NoError(t, socket.Close())
+	s.waitForUsage(usage{resourceRequests: 1})
+	resume()
+	s.waitForUsage(usage{})
+	c.mutex.Lock() // which the reply holds until it is discarded
+	defer c.mutex.Unlock()
+	require.Zero(t, c.outputCharge.GetBytes())
 }
 
 // expectRepliesAndRefusals reads the answers of queryCount queries, of which some must be retryable refusals.
