@@ -15,4 +15,14 @@
   | The window ends after 3 s without a refusal | A server that refuses late would get every backlog at once, when it can least afford that |
 
 - **Cost:** One timer for each limited window. Behind slow calls, others still wait for the retry delay, 3 s, and a second for each doubling. A refusal that takes over 3 s lets the window double for each further second.
+  A heavy overload has about twice the refusals, probably since a small window often goes 3 s without one. `readset-bench overload --scale 0.01` ran for 25 s with the cluster on one core, old and new side by side,
+  at a load average of about 140. No client reconnected. Trust no difference of goodput below 30%.
+
+  | Offered a second | Client | Refusals, thousands | Goodput a second | Push delay p99, s |
+  |---|---|---|---|---|
+  | 3,000 | Before | 30, 19 | 1,811; 2,287 | 0.40, 0.26 |
+  | 3,000 | After | 17, 8 | 2,447; 2,764 | 0.28, 0.29 |
+  | 8,000 | Before | 49, 40, 42 | 1,912; 2,612; 2,662 | 0.48, 0.25, 0.18 |
+  | 8,000 | After | 82, 90, 73 | 2,544; 2,591; 3,249 | 0.44, 0.40, 0.18 |
+
 - **Tests:** `TestSlowAttemptsBlockNoOtherCallOnceRefusalsStop`, `TestLateRefusalsKeepTheWindowBounded`, `TestWindowDoesNotGrowWithoutAConnection`; overload.test.ts.
