@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,16 +29,19 @@ const (
 // its size only as it goes, so it reserves in steps.
 //
 // A step is granted if the run then holds no more than remains free, so large runs leave room for smaller runs. Any other step waits.
-// All runs may be waiting, so the oldest waiter becomes the exempt run, which continues up to the limits of one run. No run is restarted,
-// and together they hold at most limitBytes and one run. See journal/memory-budget.md.
+// All runs may be waiting, so the oldest waiter becomes the exempt run, which continues up to the limits of one run. Its commit may wait
+// for a region that is down, so a query can be exempt beside that commit. Together they hold at most limitBytes, one run and one commit.
+// See journal/memory-budget.md and journal/memory-of-writes.md.
 type runMemory struct {
 	limitBytes int
 
 	mutex     sync.Mutex
-	usedBytes int // without the exempt run
+	usedBytes int // without exempt and exemptCommit
 	exempt    *reservation
-	waiters   []*reservation // oldest first
-	runCount  uint64
+	// exemptCommit is the commit of an exempt run, if it exceeds the free memory. While it is set, only a query becomes exempt.
+	exemptCommit *reservation
+	waiters      []*reservation // oldest first
+	runCount     uint64
 }
 
 // reservation is the part of runMemory that one run holds. runMemory.mutex guards its writes.
@@ -47,6 +51,7 @@ type reservation struct {
 	heldBytes      int
 	requestedBytes int
 	isWaiting      atomic.Bool
+	isQuery        bool // Options.IsQuery; set before each request
 }
 
 // request starts to raise r to totalBytes. r.isWaiting is true until that is granted, which notifies r.signal. It returns
@@ -88,7 +93,7 @@ func (m *runMemory) tryGrant(r *reservation, canExempt bool) bool {
 	case m.exempt == r:
 	case r.requestedBytes <= m.limitBytes-usedBytes:
 		m.usedBytes, r.heldBytes = usedBytes, r.requestedBytes
-	case canExempt && m.exempt == nil:
+	case canExempt && m.exempt == nil && (r.isQuery || m.exemptCommit == nil):
 		m.exempt, m.usedBytes, r.heldBytes = r, m.usedBytes-r.heldBytes, 0
 	default:
 		return false
@@ -115,8 +120,11 @@ func (m *runMemory) release(r *reservation) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.waiters = slices.DeleteFunc(m.waiters, func(waiter *reservation) bool { return waiter == r })
-	if m.exempt == r {
+	switch r {
+	case m.exempt:
 		m.exempt = nil
+	case m.exemptCommit:
+		m.exemptCommit = nil
 	}
 	m.usedBytes -= r.heldBytes
 	r.sequence, r.heldBytes = 0, 0
@@ -131,7 +139,9 @@ func (m *runMemory) transfer(source *reservation, byteCount int) *reservation {
 	kept := &reservation{sequence: source.sequence, requestedBytes: byteCount}
 	if m.exempt == source {
 		m.exempt = nil
-		m.tryGrant(kept, true)
+		if !m.tryGrant(kept, false) {
+			m.exemptCommit = kept
+		}
 	} else {
 		kept.heldBytes = byteCount
 		m.usedBytes += byteCount - source.heldBytes
@@ -190,6 +200,7 @@ func (s *Snapshot) extendReservation(totalBytes int) bool {
 func (s *Snapshot) awaitMemory(totalBytes int) {
 	c := s.cache
 	startTime, deadline := c.host.Now(), s.deadline
+	s.reservation.isQuery = s.options.IsQuery
 	olderWaiterCount := c.runMemory.request(&s.reservation, totalBytes)
 	if s.options.ShedsLoad {
 		deadline = min(deadline, s.startTime+s.options.Timeout/2)
@@ -198,7 +209,11 @@ func (s *Snapshot) awaitMemory(totalBytes int) {
 		}
 	}
 	for s.reservation.isWaiting.Load() && c.host.Now() < deadline {
-		s.signal.Wait(max(0, deadline-c.host.Now()))
+		s.err = cmp.Or(s.err, s.checkAssumedKeys())
+		if s.err != nil {
+			return
+		}
+		s.signal.Wait(max(0, min(StallDelay, deadline-c.host.Now())))
 	}
 	waitTime := c.host.Now() - startTime
 	if s.reservation.isWaiting.Load() {

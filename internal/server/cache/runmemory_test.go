@@ -24,6 +24,7 @@ func runWithLargeRows(t *testing.T, test func(t *testing.T, c *Cache, at kv.Stam
 		test(t, c, writeRows(store, 0, largeRowCount, strings.Repeat("x", largeRowBytes)))
 		require.Zero(t, c.runMemory.usedBytes)
 		require.Nil(t, c.runMemory.exempt)
+		require.Nil(t, c.runMemory.exemptCommit)
 		require.Empty(t, c.runMemory.waiters)
 	})
 }
@@ -75,6 +76,26 @@ func TestOnlyALargeRunWaitsBehindAnother(t *testing.T) {
 		require.NoError(t, readAndSleep(4, 0))
 		require.Equal(t, 1, c.runMemory.countWaiters())
 		runs.Wait()
+	})
+}
+
+func TestOnlyAQueryIsExemptBesideAnExemptCommit(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		mutation := c.NewSnapshot()
+		mutation.Begin(Options{At: at, Timeout: time.Second})
+		releaseCommit, err := mutation.RetainMemory(testRunMemoryBytes)
+		require.NoError(t, err)
+		mutation.End()
+		defer releaseCommit()
+
+		mutation.Begin(Options{At: at, Timeout: time.Second})
+		defer mutation.End()
+		require.ErrorContains(t, mutation.ReserveMemory(testRunMemoryBytes), "memory")
+
+		query := c.NewSnapshot()
+		query.Begin(Options{At: at, Timeout: time.Second, IsQuery: true})
+		defer query.End()
+		require.NoError(t, scanLargeRows(query, largeRowCount, func() {}))
 	})
 }
 

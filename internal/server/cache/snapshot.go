@@ -317,7 +317,8 @@ func (s *Snapshot) prefetchBatch(keys [][]byte) {
 			return
 		}
 		s.loadKeys(slices.Clone(keys), false)
-		if _, isStalled := errors.AsType[*StalledError](s.err); !isStalled {
+		// An error that ended a wait for memory is not about keys.
+		if _, isStalled := errors.AsType[*StalledError](s.err); !isStalled || s.reservation.isWaiting.Load() {
 			return
 		}
 		s.err = nil

@@ -96,6 +96,19 @@ func (s *Snapshot) checkStalls(ranges []kv.ReadRange) error {
 	return nil
 }
 
+// checkAssumedKeys returns a *StalledError if the run has inserted a held key without reading it, and so cannot commit.
+func (s *Snapshot) checkAssumedKeys() error {
+	if s.options.IsStalled == nil {
+		return nil
+	}
+	for _, key := range s.assumedKeys {
+		if span := (kv.Span{Start: key}); s.cache.IsHeld(span) {
+			return &StalledError{span}
+		}
+	}
+	return nil
+}
+
 func (s *Snapshot) isStalled(key []byte) bool {
 	return s.options.IsStalled != nil && s.options.IsStalled(kv.Span{Start: key})
 }

@@ -128,3 +128,64 @@ func TestKnownIssueLargeQueriesGetLargeMutationsRefused(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestLargeMutationsHoldNoMemoryWhileTheirRegionIsStalled(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		addLargeMutation(f)
+		stalledSpan := kv.Span{Start: []byte(`"x`), End: []byte(`"y`)} // the keys start with the JSON of the argument
+		f.store.findFailure = func(transaction *kv.Transaction) error {
+			if stalledSpan.Contains(transaction.Writes[0].Key) {
+				return kv.ErrInvalid // so that the store keeps no rows
+			}
+			return nil
+		}
+		resume := f.store.StallSpan(stalledSpan)
+		f.writeValue("other", "1")
+		time.Sleep(time.Second)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer resume()
+		var answerCount atomic.Int64
+		for index := range 20 {
+			calls.Go(func() {
+				_, err := f.Execute(newRequest("writeLarge", fmt.Sprint("x", index)), testTimeout)
+				assert.Equal(t, toFailure(kv.ErrInvalid).Code, toFailure(err).Code)
+				answerCount.Add(1)
+			})
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, answerCount.Load(), "an attempt has started its commit")
+		_, err := f.Execute(newRequest("writeLarge", "healthy"), 100*time.Millisecond)
+		require.NoError(t, err)
+	})
+}
+
+func TestInsertStopsWaitingForMemoryOnceItsRegionStalls(t *testing.T) {
+	checkStallEndsMemoryWait(t, func(waiter *cache.Snapshot) error { return waiter.ReserveMemory(cache.DefaultRunMemoryBytes) })
+	checkStallEndsMemoryWait(t, func(waiter *cache.Snapshot) error {
+		require.NoError(t, waiter.ReserveMemory(cache.DefaultRunMemoryBytes/2-1<<20))
+		return waiter.Prefetch([][]byte{[]byte("large")})
+	})
+}
+
+// checkStallEndsMemoryWait requires that grow, which needs more memory than is free, fails once an inserted key has stalled.
+func checkStallEndsMemoryWait(t *testing.T, grow func(waiter *cache.Snapshot) error) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.writeValue("large", string(make([]byte, 2<<20)))
+		beginRun := func() *cache.Snapshot {
+			snapshot := f.transactor.cache.NewSnapshot()
+			snapshot.Begin(cache.Options{At: f.store.GetNewestStamp(), Timeout: testTimeout, CanAssumeAbsence: true, IsStalled: f.transactor.cache.IsHeld})
+			return snapshot
+		}
+		exempt, waiter := beginRun(), beginRun()
+		defer exempt.End()
+		defer waiter.End()
+		require.NoError(t, exempt.ReserveMemory(cache.DefaultRunMemoryBytes))
+		_, err := waiter.GetBeforeWrite([]byte("x"))
+		require.NoError(t, err)
+		defer f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})()
+		f.writeValue("other", "1")
+		var stalled *cache.StalledError
+		require.ErrorAs(t, grow(waiter), &stalled)
+	})
+}
