@@ -21,6 +21,7 @@ const socketsPerProxy = 4000
 // processes share the machine. A single thread accepts only about 400 connections a second beside its other work.
 const haproxyConfig = `global
     nbthread 3
+    h2-workaround-bogus-websocket-clients
 defaults
     mode http
     timeout connect 1s
@@ -30,12 +31,18 @@ defaults
     option redispatch
 frontend readset
     bind %s
+    option forwardfor
+    http-request set-header X-Forwarded-Proto %%[ssl_fc,iif(https,http)]
     default_backend servers
 backend servers
     balance %s
     source %s
     option httpchk GET /readyz
     option allbackups
+    acl is_stream path /v1/subscribe
+    http-request set-timeout server 2s if is_stream !{ urlp(maxStalenessMs) -m found }
+    retry-on conn-failure response-timeout
+    http-request disable-l7-retry unless is_stream
     default-server inter 250ms fastinter 50ms fall 2
 `
 
