@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"errors"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -48,7 +49,9 @@ func (h *Hold) Advance(position kv.Timestamp, timeout time.Duration) error {
 // CompactHolds keeps the holds of readers that have ended, or whose process has, from filling the limited table of protections. Once
 // that is half full, it passes each hold with the Margin of h to an id that all readers at its position share. A reader that
 // still runs takes its own id again when it advances.
-func (h *Hold) CompactHolds(protections []*wire.SnapshotProtection, timeout time.Duration) error {
+//
+// A reader may have advanced since protections was listed, so a shared hold expires as late as a hold at now would.
+func (h *Hold) CompactHolds(protections []*wire.SnapshotProtection, now kv.Timestamp, timeout time.Duration) error {
 	if len(protections) < compactionCount {
 		return nil
 	}
@@ -56,11 +59,16 @@ func (h *Hold) CompactHolds(protections []*wire.SnapshotProtection, timeout time
 	for _, protection := range protections {
 		position := protection.Timestamp + kv.Timestamp(h.Margin.Microseconds())
 		shared := h.newProtection(position, position)
-		if protection.Expiry != shared.Expiry || protection.Id == shared.Id {
+		if protection.Expiry != shared.Expiry || protection.Id == shared.Id || protection.Expiry < now {
 			continue
 		}
 		if !isShared[position] {
-			if err := h.Protector.SetSnapshotProtection(shared, timeout); err != nil {
+			shared.Expiry = h.newProtection(position, max(position, now)).Expiry
+			err := h.Protector.SetSnapshotProtection(shared, timeout)
+			if errors.Is(err, kv.ErrOverloaded) {
+				continue // the table is full, but may have the shared id of another position
+			}
+			if err != nil {
 				return err
 			}
 			isShared[position] = true

@@ -116,7 +116,7 @@ func (c *changeStream) start(parameters url.Values) error {
 	}
 	c.store = store
 	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
-	if err := c.hold.CompactHolds(store.GetClusterInfo().SnapshotProtections, storageTimeout); err != nil {
+	if err := c.hold.CompactHolds(store.GetClusterInfo().SnapshotProtections, fresh.Timestamp, storageTimeout); err != nil {
 		return err
 	}
 	if fromText := parameters.Get("from"); fromText != "" {
