@@ -9,7 +9,7 @@
 - **Rejected:** Refusing every unused condition would refuse a predicate that builds two and chooses one, and would miss `||`.
 - **Cost:** One or two more calls of the predicate in each run, not for each row.
 - **Corrections,** after an independent review: The first version refused `q.eq(argument, "all")` if the caller's argument named a field, and any range that was built
-  but not chosen. The name must now be a literal in the predicate's source, unless the filter has no `q.field`, and an unused range is refused only if it could have been
-  added to the result. `===` on a field is found in the source too, so not inside a helper function; other operators fail at the conversion.
+  but not chosen. The name must now be a literal, unless the filter has no `q.field`, and an unused range is refused only if it could have been
+  added to the result. Most operators on a field fail at the conversion; [filter-operator-on-field.md](filter-operator-on-field.md) has the others.
 - **Open:** `if (!condition) condition = fallback` behaves exactly as `a || b` does, and is refused although it is valid (`TestKnownIssueDefaultConditionOfAFilterIsRefused`). `??` works.
 - **Test:** `TestQueryThatWouldIgnoreAConditionFailsTheRun`.

@@ -113,6 +113,17 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 		{`filter((q) => q.eq("dep" + "ot".repeat(1), "north"))`, "the first names a field"},
 		{`filter((q) => q.and(isCheap(q), q.field("depot") !== "north"))`, fieldRefusal},
 		{`filter((q) => q.and(isCheap(q), db.name === q.field("depot")))`, fieldRefusal},
+		{"filter((q) => q.and(isCheap(q), q.eq(\n'depot',\n'north',\n)))", "the first names a field"},
+		{`filter((q) => q.and(isCheap(q), hasNorthName(q)))`, "the first names a field"},
+		{`filter(({ and, eq, field }) => and(eq(field("rate"), 1), /é/.test("") || eq("depot", "north")))`, "the first names a field"},
+		{`filter((q) => q.eq(q.field("truck") ?? "", ""))`, fieldRefusal},
+		{`filter((q) => q.and(...[isNorth(q), q.eq(q.field("truck") ?? "", "")].filter(Boolean)))`, fieldRefusal},
+		{`filter((q) => q.eq(q.field("truck") || "", ""))`, fieldRefusal},
+		{`filter((q) => q.eq(q.field("truck") ?? q.field("depot"), "north"))`, fieldRefusal},
+		{`filter((q) => { const depot = q.field("depot"); return q.and(isCheap(q), depot !== "south") })`, fieldRefusal},
+		{`filter((q) => q.and(isElsewhere(q)))`, fieldRefusal},
+		{`filter((q) => q.lt(q.field("rate"), isElsewhere(q) ? 1 : 2))`, fieldRefusal},
+		{`withIndex("by_depot", (q) => q.eq("depot", "north").gte("rate", 2) && q.eq("depot", "north").lt("rate", 5))`, "drops a condition"},
 		{`filter((q) => q.eq(q.field("rate") + 1, 2))`, fieldRefusal},
 
 		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); return q.lt("rate", 2) })`, `"a"`},
@@ -127,8 +138,16 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 		{`filter((q) => q.or(...[db && isNorth(q), !db && isCheap(q)].filter(Boolean)))`, `"ab"`},
 		{`filter((q) => q.not([isNorth(q)].find(Boolean)))`, `"c"`},
 		{`filter((q) => q.and((db && isNorth(q)) || true, q.not(q.field("truck"))))`, `"ab"`},
+		{`filter((q) => { const depot = q.field("depot"); return q.and(isCheap(q), db ? true : q.eq(depot, "north")) })`, `"ac"`},
+		{`filter((q) => q.eq({ depot: q.field("depot"), truck: q.field("truck") }[db && "truck"] ?? q.field("id"), undefined))`, `"abc"`},
+		{`filter((q) => { let truck; const get = () => truck ??= q.field("truck"); return q.and(q.not(get()), q.neq(get(), ""), isNorth(q)) })`, `"ab"`},
+		{`filter(((callCount) => (q) => q.lt([q.field("rate"), q.field("depot")][0], 1.5 + callCount++ / 1000))(0))`, `"ac"`},
+		{`filter((q) => { const truck = db && q.field("truck"); return q.and(isNorth(q), truck ? q.eq(truck, undefined) : true) })`, `"ab"`},
+		{`filter((q) => q.lt(q.field("rate") ?? 0, 2))`, `"ac"`},
+		{`withIndex("by_depot", (q) => [q.eq("depot", "north").gte("rate", 2), q.eq("depot", "north").lt("rate", 2)][1])`, `"a"`},
 	}
 	source := `const isNorth = (q) => q.eq(q.field("depot"), "north"), isCheap = (q) => q.lt(q.field("rate"), 2);
+		const hasNorthName = (q) => q.eq("depot", "north"), isElsewhere = (q) => q.field("depot") !== "north";
 		export const seed = mutation(({ db }) => Promise.all([["a", "north", 1], ["b", "north", 2], ["c", "south", 1]]
 			.map(([id, depot, rate]) => db.insert("loads", { id, depot, rate }))));`
 	for index, testCase := range cases {
@@ -157,26 +176,73 @@ func TestKnownIssueDefaultConditionOfAFilterIsRefused(t *testing.T) {
 			if (!condition) condition = q.eq(q.field("depot"), "south");
 			return condition;
 		}).collect());`)
+	knownissue.ExpectFailure(t, checkListQuery(t, app))
+}
+
+// checkListQuery seeds app, and returns the error of its query.
+func checkListQuery(t *testing.T, app *testApp) error {
+	t.Helper()
 	app.requireValue("app:seed", "{}")
 	outcome, err := app.run("app:list", "{}")
 	require.NoError(t, err)
-	var violation error
 	if outcome.Thrown != nil {
-		violation = errors.New(outcome.Thrown.Message)
+		return errors.New(outcome.Thrown.Message)
 	}
-	knownissue.ExpectFailure(t, violation)
+	return nil
 }
 
-func TestKnownIssueStrictComparisonInAHelperIsConstant(t *testing.T) {
+// checkRowCount applies selection to a table of one row, and returns an error unless the run fails or counts expectedCount rows.
+func checkRowCount(t *testing.T, selection, expectedCount string) error {
+	t.Helper()
 	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
-		const isElsewhere = (q) => q.field("depot") !== "north";
-		export const count = query(async ({ db }) => (await db.query("loads").filter((q) => q.and(isElsewhere(q))).collect()).length);`)
+		export const count = query(async ({ db }) => (await db.query("loads").`+selection+`.collect()).length);`)
+	return checkCountQuery(t, app, expectedCount)
+}
+
+func checkCountQuery(t *testing.T, app *testApp, expectedCount string) error {
+	t.Helper()
 	app.requireValue("app:seed", "{}")
 	outcome, err := app.run("app:count", "{}")
 	require.NoError(t, err)
-	var violation error
-	if outcome.Thrown == nil && string(outcome.Value) != "0" {
-		violation = fmt.Errorf("the filter selected %s rows, expected 0 or an error", outcome.Value)
+	if outcome.Thrown == nil && string(outcome.Value) != expectedCount {
+		return fmt.Errorf("the query selected %s rows, expected %s or an error", outcome.Value, expectedCount)
 	}
-	knownissue.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestKnownIssueDefaultOfAChosenFieldIsRefused(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
+		export const list = query(({ db }) => db.query("loads").filter((q) => {
+			const chosenField = db ? q.field("truck") : undefined;
+			return q.eq(q.field("depot"), chosenField ?? "north");
+		}).collect());`)
+	knownissue.ExpectFailure(t, checkListQuery(t, app))
+}
+
+func TestKnownIssueComputedFieldNameIsAConstant(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRowCount(t,
+		`filter((q) => q.and(q.gt(q.field("rate"), 0), ...Object.entries({ depot: "north" }).map(([name, value]) => q.neq(name, value))))`, "0"))
+}
+
+func TestKnownIssueStrictComparisonOfAUsedFieldIsConstant(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRowCount(t,
+		`filter((q) => { const depot = q.field("depot"); return q.and(q.neq(depot, "south"), depot !== "north") })`, "0"))
+}
+
+func TestKnownIssueTruthOfAUsedFieldIsConstant(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRowCount(t,
+		`filter((q) => { const truck = q.field("truck"); return q.and(truck ? q.neq(truck, "t1") : false) })`, "0"))
+}
+
+func TestKnownIssueOrOfRangesIgnoresTheSecond(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRowCount(t, `withIndex("by_depot", (q) => q.eq("depot", "south") || q.eq("depot", "north"))`, "1"))
+}
+
+func TestKnownIssueStrictComparisonInAHelperIsConstant(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(async ({ db }) => {
+			for (let rate = 10; rate < 30; rate++) await db.insert("loads", { id: "a" + rate, depot: "north", rate });
+		});
+		const isNotLast = (q) => q.field("rate") !== 29;
+		export const count = query(async ({ db }) => (await db.query("loads").filter((q) => q.and(isNotLast(q))).collect()).length);`)
+	knownissue.ExpectFailure(t, checkCountQuery(t, app, "19"))
 }

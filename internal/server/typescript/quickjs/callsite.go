@@ -2,6 +2,8 @@ package quickjs
 
 import (
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	engine "modernc.org/libquickjs"
 )
@@ -26,6 +28,41 @@ func (vm *VM) GetCallSite() CallSite {
 		address = frame.Fprev_frame
 	}
 	return CallSite{}
+}
+
+// GetSourceAtCall returns the source of the module fileName from the opening parenthesis of its innermost running call on,
+// or "" if no function of that module is running.
+func (vm *VM) GetSourceAtCall(fileName string) string {
+	column := vm.tls.Alloc(4)
+	defer vm.tls.Free(4)
+	for address := at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame; address != 0; address = at[engine.TJSStackFrame](address).Fprev_frame {
+		frame := at[engine.TJSStackFrame](address)
+		bytecode := getFunctionBytecode(vm.tls, frame.Fcur_func)
+		if bytecode == 0 {
+			continue
+		}
+		function := at[engine.TJSFunctionBytecode](bytecode)
+		line := findLineNumber(vm.tls, vm.context, bytecode, uint32(frame.Fcur_pc-function.Fbyte_code_buf-1), column)
+		if line == 0 {
+			continue // the field Fdebug may not be allocated
+		}
+		source := vm.moduleSources[Atom(function.Fdebug.Ffilename)]
+		if source != nil && source.fileName == fileName {
+			return skipToPosition(source.text, sourcePosition{line - 1, *at[int32](column) - 1})
+		}
+	}
+	return ""
+}
+
+func skipToPosition(text string, position sourcePosition) string {
+	for range position.line {
+		_, text, _ = strings.Cut(text, "\n")
+	}
+	for range position.column {
+		_, size := utf8.DecodeRuneInString(text)
+		text = text[size:]
+	}
+	return text
 }
 
 // FormatCallSite returns site as a line of a stack trace, or "" for the zero CallSite and for code

@@ -1,205 +1,128 @@
-import type { Expression, FilterBuilder } from "../database.js";
-import { refuse, refuseExtraArguments } from "../options.js";
+import { refuse } from "../options.js";
+import {
+  ExpressionBuild,
+  isField,
+  OPERATOR_REFUSAL,
+  refusePathComparison,
+  RowExpression,
+  type FieldPaths,
+  type Predicate,
+  type Replacement,
+} from "./expression.js";
 import type { RowFilter } from "./host.js";
 
-/** The fields of the filtered table. */
-export interface FieldPaths {
-  /** Fails the run unless `hasPath(path)`. */
-  checkPath(path: string): void;
-  hasPath(path: string): boolean;
+/** The distinct values of an unused field that are checked. A valid predicate may have one, and a call for each row slows a scan tenfold. */
+const MAX_CHECKED_VALUE_COUNT = 16;
+
+/** Calls `predicate` again, and returns the build in which it gets the result of `replace` for each expression. */
+function probePredicate(predicate: Predicate, build: ExpressionBuild, replace: Replacement): ExpressionBuild {
+  const probe = new ExpressionBuild(build.paths, replace);
+  probe.callPredicate(predicate);
+  return probe;
 }
 
-type Predicate = (subject: any) => unknown;
-
-const OPERATOR_REFUSAL =
-  "filter: an operator of JavaScript cannot read q.field(); use q.eq() and the like, or filter((row) => ...)";
-
-class RowExpression<T> implements Expression<T> {
-  /** `expressionIndex` counts the earlier expressions of its build. */
-  constructor(
-    readonly evaluate: (row: any) => T,
-    readonly expressionIndex: number,
-  ) {}
-
-  [Symbol.toPrimitive](): never {
-    return refuse(OPERATOR_REFUSAL);
-  }
+/** Reports whether `probe` has the operands of `build`, or what it has replaced them with. */
+function hasSameOperands(build: ExpressionBuild, probe: ExpressionBuild): boolean {
+  if (probe.operands.length !== build.operands.length) return false;
+  return build.operands.every((expected, index) => {
+    const actual = probe.operands[index];
+    if (!(expected instanceof RowExpression)) return Object.is(actual, expected);
+    return actual instanceof RowExpression ? actual.key === expected.key : Object.is(actual, probe.replace!(expected));
+  });
 }
 
-function evaluate(operand: unknown, row: unknown): any {
-  return operand instanceof RowExpression ? operand.evaluate(row) : operand;
+function refuseTestedCondition(): never {
+  return refuse(
+    "filter: &&, ||, !, ?: and if cannot test a condition; use q.and(), q.or() and q.not(), " +
+      "and choose a default condition with ?? or by testing the argument",
+  );
 }
 
-const TYPE_ORDER = ["undefined", "object", "boolean", "number", "string"];
-
-/** Orders scalars as an index does: absent, null, booleans, numbers, then strings by code point. */
-function compare(left: any, right: any): number {
-  if ((typeof left === "object" && left !== null) || (typeof right === "object" && right !== null)) {
-    throw new TypeError("a filter expression cannot compare arrays or objects; use filter((row) => ...)");
-  }
-  if (left === right) return 0;
-  if (typeof left !== typeof right) return TYPE_ORDER.indexOf(typeof left) - TYPE_ORDER.indexOf(typeof right);
-  if (typeof left !== "string") return left - right;
-  let index = 0;
-  while (left.charCodeAt(index) === right.charCodeAt(index)) index++;
-  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
+/** Refuses `a && b` and `a ? b : c`, in which the unused expression `a` decides, and `q.field(path) === value`. */
+function checkUnusedExpressions(predicate: Predicate, build: ExpressionBuild): void {
+  if (/\.field\("[^"]*"\) [!=]=|[!=]==? \w+\.field\("[^"]*"\)/.test(`${predicate}`)) refuse(OPERATOR_REFUSAL);
+  const probe = probePredicate(
+    predicate,
+    build,
+    (expression) => (build.expressions[expression.expressionIndex]?.isUsed ?? false) && expression,
+  );
+  if (probe.formatOperands() !== build.formatOperands()) refuseTestedCondition();
 }
 
-/** Returns undefined if a field on the way is absent, or is not an object. */
-function readPath(row: unknown, names: string[]): any {
-  let value: any = row;
-  for (const name of names) {
-    if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
-    if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
-    value = value[name];
+/** Refuses `a || b`, in which `b` replaces the used condition `a`. Returns whether a default replaces an undefined field. */
+function checkDefaults(predicate: Predicate, build: ExpressionBuild, hasUnused: boolean): boolean {
+  let probe = probePredicate(predicate, build, (expression) =>
+    typeof expression.key === "string" ? undefined : !build.conditions[expression.key]?.isUsed && expression,
+  );
+  if (probe.conditions.some((condition) => condition.isUsed)) refuseTestedCondition();
+  const operandCount = build.operands.length;
+  // False conditions alone may remove operands, as in `list.filter(Boolean)`.
+  if (probe.operands.length !== operandCount) {
+    probe = probePredicate(predicate, build, (expression) => (isField(expression) ? undefined : expression));
   }
-  return value;
+  // A valid predicate may test whether it has a field, and build another expression if not.
+  if (probe.operands.length !== operandCount) return false;
+  // The default is another field. With unused expressions, it is that of a choice, as in `byName[name] ?? q.field("id")`.
+  if (!hasUnused && probe.fields.length > build.fields.length) return true;
+  return build.operands.some((operand, index) => probe.operands[index] !== undefined && isField(operand));
 }
 
-/** These stand for the operands that are no expressions. True has its own, so that a probe notices `!a`. */
-const TRUE_INDEX = -1;
-const CONSTANT_INDEX = -2;
-
-/** One call of a predicate with a FilterBuilder. */
-class ExpressionBuild {
-  expressionCount = 0;
-  /** The `expressionIndex` of each operand, and then of the result of the predicate. */
-  readonly operandIndexes: number[] = [];
-  hasField = false;
-  /** The comparisons of two constants, the first of which is the path of a field. */
-  readonly pathComparisons: [name: string, path: string][] = [];
-
-  /** With `isFalse`, the build is a probe: the predicate gets false for the expressions that it accepts. */
-  constructor(
-    private readonly paths: FieldPaths,
-    private readonly isFalse?: (expressionIndex: number) => boolean,
-  ) {}
-
-  /** Returns undefined if `predicate` throws. */
-  callPredicate(predicate: Predicate): unknown {
-    try {
-      const result = predicate(this.createBuilder());
-      this.recordOperand(result);
-      return result;
-    } catch {
-      return undefined;
-    }
-  }
-
-  getUsedIndexes(): Set<number> {
-    return new Set(this.operandIndexes.filter((index) => index >= 0));
-  }
-
-  private recordOperand(operand: unknown): void {
-    this.operandIndexes.push(
-      operand instanceof RowExpression ? operand.expressionIndex : operand === true ? TRUE_INDEX : CONSTANT_INDEX,
+/**
+ * Returns a function that fails the run if `predicate` builds another expression when `q.field()` returns the values of a row.
+ * It passes the values of `unusedFields`, which `===` may have read, and with `hasDefault` those that `??` or `||` may replace.
+ */
+function createRowCheck(
+  predicate: Predicate,
+  build: ExpressionBuild,
+  unusedFields: RowExpression<unknown>[],
+  hasDefault: boolean,
+) {
+  const isSameBuild = (values: Map<unknown, unknown>) =>
+    hasSameOperands(
+      build,
+      probePredicate(predicate, build, (expression) =>
+        values.has(expression.key) ? values.get(expression.key) : expression,
+      ),
     );
-  }
-
-  private addExpression(evaluateRow: (row: unknown) => unknown): any {
-    const index = this.expressionCount++;
-    return this.isFalse?.(index) ? false : new RowExpression(evaluateRow, index);
-  }
-
-  private addOperands(name: string, operands: unknown[]): void {
-    for (const operand of operands) {
-      if (!this.isFalse && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
-        refuse(`filter: an operand of ${name}() must be a condition or a boolean; spread an array, as in or(...list)`);
-      }
-      this.recordOperand(operand);
+  const samples = unusedFields.map((field) => ({ field, checkedValues: new Set<unknown>() }));
+  return (row: unknown): void => {
+    let needsProbe = hasDefault && build.fields.some((field) => !field.evaluate(row));
+    for (let index = 0; index < samples.length; index++) {
+      const { field, checkedValues } = samples[index]!;
+      const checkedCount = checkedValues.size;
+      if (checkedCount < MAX_CHECKED_VALUE_COUNT) checkedValues.add(field.evaluate(row));
+      needsProbe ||= checkedValues.size > checkedCount;
     }
-  }
-
-  private createComparison(name: string, accepts: (order: number) => boolean) {
-    return (left: unknown, right: unknown, ...extra: []) => {
-      refuseExtraArguments(name, extra);
-      this.recordOperand(left);
-      this.recordOperand(right);
-      if (!this.isFalse && typeof left === "string" && !(right instanceof RowExpression) && this.paths.hasPath(left)) {
-        this.pathComparisons.push([name, left]);
-      }
-      return this.addExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
-    };
-  }
-
-  private createBuilder(): FilterBuilder<any> {
-    return {
-      field: (path, ...extra: []) => {
-        refuseExtraArguments("field", extra);
-        this.paths.checkPath(path);
-        this.hasField = true;
-        const names = path.split(".");
-        return this.addExpression((row) => readPath(row, names));
-      },
-      eq: this.createComparison("eq", (order) => order === 0),
-      neq: this.createComparison("neq", (order) => order !== 0),
-      lt: this.createComparison("lt", (order) => order < 0),
-      lte: this.createComparison("lte", (order) => order <= 0),
-      gt: this.createComparison("gt", (order) => order > 0),
-      gte: this.createComparison("gte", (order) => order >= 0),
-      and: (...operands) => {
-        this.addOperands("and", operands);
-        return this.addExpression((row) => operands.every((operand) => evaluate(operand, row)));
-      },
-      or: (...operands) => {
-        this.addOperands("or", operands);
-        return this.addExpression((row) => operands.some((operand) => evaluate(operand, row)));
-      },
-      not: (operand, ...extra: []) => {
-        refuseExtraArguments("not", extra);
-        this.addOperands("not", [operand]);
-        return this.addExpression((row) => !evaluate(operand, row));
-      },
-    };
-  }
-}
-
-/**
- * Reports whether an operator of JavaScript has dropped a condition, since it takes every condition as true. A predicate may
- * also build a condition that it does not need, so this calls it again with false for some conditions.
- */
-function hasDroppedCondition(predicate: Predicate, paths: FieldPaths, build: ExpressionBuild): boolean {
-  const usedIndexes = build.getUsedIndexes();
-  const listOperands = (isFalse: (expressionIndex: number) => boolean) => {
-    const probe = new ExpressionBuild(paths, isFalse);
-    probe.callPredicate(predicate);
-    return probe.operandIndexes;
+    if (!needsProbe) return;
+    const values = new Map<unknown, unknown>();
+    for (const field of hasDefault ? build.fields : unusedFields) {
+      const value = field.evaluate(row);
+      if (!value || unusedFields.includes(field)) values.set(field.key, value);
+    }
+    // A constant that is random, or changes during the scan, also differs without any replacement.
+    if (!isSameBuild(values) && isSameBuild(new Map())) refuse(OPERATOR_REFUSAL);
   };
-  // In `a && b` and `a ? b : c`, the unused condition `a` decides. In `a || b`, `b` takes the place of the used condition `a`.
-  const hasUnused = usedIndexes.size < build.expressionCount;
-  if (hasUnused && listOperands((index) => !usedIndexes.has(index)).join() !== build.operandIndexes.join()) return true;
-  return listOperands((index) => usedIndexes.has(index)).some((index) => index >= 0);
 }
 
 /**
- * Refuses the mistakes that only the source of `predicate` tells from a correct use of constants. It reads the source only
- * for a suspicious build, since the first read parses the module again.
+ * JavaScript takes every expression as true, and as unequal to every value. A valid predicate may also build an expression that
+ * it does not need, so the checks call it again with other values for some expressions.
  */
-function checkSource(predicate: Predicate, build: ExpressionBuild): void {
-  // A caller's argument may equal the name of a field.
-  for (const [name, path] of build.pathComparisons) {
-    if (!build.hasField || `${predicate}`.includes(`.${name}("${path}",`)) {
-      refuse(`filter: ${name}() compares two constants, but the first names a field; use ${name}(q.field(...), ...)`);
-    }
-  }
-  const hasUnused = build.getUsedIndexes().size < build.expressionCount;
-  if (hasUnused && /\.field\("[^"]*"\) [!=]=|[!=]==? \w+\.field\("[^"]*"\)/.test(`${predicate}`)) {
-    refuse(OPERATOR_REFUSAL);
-  }
-}
-
-function buildExpression(predicate: Predicate, paths: FieldPaths): RowExpression<unknown> | undefined {
+function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unknown) => unknown) | undefined {
   const build = new ExpressionBuild(paths);
   const expression = build.callPredicate(predicate);
   if (!(expression instanceof RowExpression)) return undefined;
-  checkSource(predicate, build);
-  if (hasDroppedCondition(predicate, paths, build)) {
-    refuse(
-      "filter: &&, ||, !, ?: and if cannot test a condition; use q.and(), q.or() and q.not(), " +
-        "and choose a default with ?? or by testing the argument",
-    );
-  }
-  return expression;
+  if (build.pathComparison && build.fields.length === 0) refusePathComparison(build.pathComparison);
+  const hasUnused = build.expressions.some(({ isUsed }) => !isUsed);
+  if (hasUnused) checkUnusedExpressions(predicate, build);
+  const hasDefault = checkDefaults(predicate, build, hasUnused);
+  if (!hasUnused && !hasDefault) return expression.evaluate;
+  const unusedFields = build.fields.filter(({ isUsed }) => !isUsed);
+  const checkRow = createRowCheck(predicate, build, unusedFields, hasDefault);
+  return (row) => {
+    checkRow(row);
+    return expression.evaluate(row);
+  };
 }
 
 /**
@@ -208,16 +131,16 @@ function buildExpression(predicate: Predicate, paths: FieldPaths): RowExpression
  */
 export function compileFilter(predicate: Predicate, paths: FieldPaths): RowFilter {
   if (typeof predicate !== "function") throw new TypeError("filter() takes a function");
-  let expression: RowExpression<unknown> | undefined;
+  let evaluateRow: ((row: unknown) => unknown) | undefined;
   return (row) => {
     let result: unknown;
     try {
-      result = expression ? expression.evaluate(row) : predicate(row);
+      result = evaluateRow ? evaluateRow(row) : predicate(row);
     } catch (error) {
-      if (expression || !(error instanceof TypeError)) throw error;
-      expression = buildExpression(predicate, paths);
-      if (!expression) throw error;
-      result = expression.evaluate(row);
+      if (evaluateRow || !(error instanceof TypeError)) throw error;
+      evaluateRow = compileExpression(predicate, paths);
+      if (!evaluateRow) throw error;
+      result = evaluateRow(row);
     }
     if (result instanceof Promise) throw new TypeError("the predicate of filter() cannot be async");
     return Boolean(result);

@@ -24,6 +24,8 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   checkFieldPath(table: string, path: string): void;
   /** Reports whether `checkFieldPath` accepts `path`. */
   hasFieldPath(table: string, path: string): boolean;
+  /** Reports whether the first argument of the innermost running call in the app's code is `text` as a string literal. */
+  isLiteralArgument(text: string): boolean;
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;

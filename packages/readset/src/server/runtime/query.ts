@@ -78,6 +78,20 @@ function isDroppedCondition([parent, operator, field]: any, result: any): boolea
   return sibling[2] !== field || /^(gte? lte?|lte? gte?)$/.test(`${operator} ${sibling[1]}`);
 }
 
+/**
+ * Reports whether `range` tests a range that it does not return, as in `a && b`. It calls `range` again, with false for the
+ * ranges at `unusedIndexes`, which count the calls of methods.
+ */
+function hasTestedRange(range: (q: any) => Range, unusedIndexes: number[]): boolean {
+  let callCount = 0;
+  const probe: any = new Proxy(WHOLE_INDEX, { get: () => () => !unusedIndexes.includes(callCount++) && probe });
+  try {
+    return !range(probe);
+  } catch {
+    return false;
+  }
+}
+
 function selectIndex(
   caller: string,
   selection: Selection,
@@ -91,13 +105,21 @@ function selectIndex(
   const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
   if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
   let rest: any = conditions;
+  let unusedIndexes: number[] | undefined;
+  let unusedParents: unknown[] | undefined;
   while (builtRanges.length > earlierCount) {
     const built = builtRanges.pop();
     if (built === rest) {
       rest = rest[0];
     } else if (isDroppedCondition(built, conditions)) {
       refuse(`the range function of ${caller}() drops a condition; each returns a new range, so write q = q.eq(...)`);
+    } else {
+      if (!unusedParents?.includes(built)) (unusedIndexes ??= []).push(builtRanges.length - earlierCount);
+      (unusedParents ??= []).push(built![0]);
     }
+  }
+  if (unusedIndexes && hasTestedRange(range!, unusedIndexes)) {
+    refuse(`the range function of ${caller}() drops a condition; && cannot join ranges, so write q.gte(...).lt(...)`);
   }
   return [selection[0], index, conditions as Conditions, selection[3], selection[4]];
 }
@@ -186,6 +208,7 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       const next = compileFilter(predicate, {
         checkPath: (path) => host.checkFieldPath(table, path),
         hasPath: (path) => host.hasFieldPath(table, path),
+        isLiteral: (path) => host.isLiteralArgument(path),
       });
       return new QueryBuilder([
         table,

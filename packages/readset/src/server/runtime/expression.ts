@@ -1,0 +1,171 @@
+import type { Expression, FilterBuilder } from "../database.js";
+import { refuse, refuseExtraArguments } from "../options.js";
+
+/** The fields of the filtered table. */
+export interface FieldPaths {
+  /** Fails the run unless `hasPath(path)`. */
+  checkPath(path: string): void;
+  hasPath(path: string): boolean;
+  /** Reports whether the running call of the app's code has `path` as a string literal in its first argument. */
+  isLiteral(path: string): boolean;
+}
+
+export type Predicate = (subject: any) => unknown;
+export type Replacement = (expression: RowExpression<unknown>) => unknown;
+
+export const OPERATOR_REFUSAL =
+  "filter: an operator of JavaScript, such as === or ??, cannot read q.field(); use q.eq() and the like, or filter((row) => ...)";
+
+export class RowExpression<T> implements Expression<T> {
+  isUsed = false;
+
+  /** `expressionIndex` counts the earlier expressions of its build. `key` is the path of a field, or else counts the earlier conditions. */
+  constructor(
+    readonly evaluate: (row: any) => T,
+    readonly expressionIndex: number,
+    readonly key: string | number,
+  ) {}
+
+  [Symbol.toPrimitive](): never {
+    return refuse(OPERATOR_REFUSAL);
+  }
+}
+
+export function isField(operand: unknown): boolean {
+  return operand instanceof RowExpression && typeof operand.key === "string";
+}
+
+function evaluate(operand: unknown, row: unknown): any {
+  return operand instanceof RowExpression ? operand.evaluate(row) : operand;
+}
+
+const TYPE_ORDER = ["undefined", "object", "boolean", "number", "string"];
+
+/** Orders scalars as an index does: absent, null, booleans, numbers, then strings by code point. */
+function compare(left: any, right: any): number {
+  if ((typeof left === "object" && left !== null) || (typeof right === "object" && right !== null)) {
+    throw new TypeError("a filter expression cannot compare arrays or objects; use filter((row) => ...)");
+  }
+  if (left === right) return 0;
+  if (typeof left !== typeof right) return TYPE_ORDER.indexOf(typeof left) - TYPE_ORDER.indexOf(typeof right);
+  if (typeof left !== "string") return left - right;
+  let index = 0;
+  while (left.charCodeAt(index) === right.charCodeAt(index)) index++;
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
+}
+
+/** Returns undefined if a field on the way is absent, or is not an object. */
+function readPath(row: unknown, names: string[]): any {
+  let value: any = row;
+  for (const name of names) {
+    if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
+    if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
+    value = value[name];
+  }
+  return value;
+}
+
+export function refusePathComparison(name: string): never {
+  return refuse(
+    `filter: ${name}() compares two constants, but the first names a field; use ${name}(q.field(...), ...)`,
+  );
+}
+
+/** One call of a predicate with a FilterBuilder. */
+export class ExpressionBuild {
+  readonly expressions: RowExpression<unknown>[] = [];
+  /** Each operand, and then the result of the predicate. */
+  readonly operands: unknown[] = [];
+  readonly fields: RowExpression<unknown>[] = [];
+  readonly conditions: RowExpression<unknown>[] = [];
+  /** The name of a comparison of two constants, the first of which is the path of a field. */
+  pathComparison: string | undefined;
+
+  /** With `replace`, the build is a probe: the predicate gets the result of `replace` for each expression. */
+  constructor(
+    readonly paths: FieldPaths,
+    readonly replace?: Replacement,
+  ) {}
+
+  /** Returns undefined if `predicate` throws. */
+  callPredicate(predicate: Predicate): unknown {
+    try {
+      const result = predicate(this.createBuilder());
+      this.recordOperand(result);
+      return result;
+    } catch {
+      return undefined;
+    }
+  }
+
+  /** Returns the `expressionIndex` of each operand. True differs from other constants, so that a probe notices `!a`. */
+  formatOperands(): string {
+    return this.operands
+      .map((operand) => (operand instanceof RowExpression ? operand.expressionIndex : operand === true))
+      .join();
+  }
+
+  private recordOperand(operand: unknown): void {
+    this.operands.push(operand);
+    if (operand instanceof RowExpression) operand.isUsed = true;
+  }
+
+  private addExpression(evaluateRow: (row: unknown) => unknown, path?: string): any {
+    const expression = new RowExpression(evaluateRow, this.expressions.length, path ?? this.conditions.length);
+    this.expressions.push(expression);
+    (path === undefined ? this.conditions : this.fields).push(expression);
+    return this.replace ? this.replace(expression) : expression;
+  }
+
+  private addOperands(name: string, operands: unknown[]): void {
+    for (const operand of operands) {
+      if (!this.replace && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
+        refuse(`filter: an operand of ${name}() must be a condition or a boolean; spread an array, as in or(...list)`);
+      }
+      this.recordOperand(operand);
+    }
+  }
+
+  private createComparison(name: string, accepts: (order: number) => boolean) {
+    return (left: unknown, right: unknown, ...extra: []) => {
+      refuseExtraArguments(name, extra);
+      this.recordOperand(left);
+      this.recordOperand(right);
+      if (!this.replace && typeof left === "string" && !(right instanceof RowExpression) && this.paths.hasPath(left)) {
+        if (this.paths.isLiteral(left)) refusePathComparison(name); // a caller's argument may equal the name of a field
+        this.pathComparison ??= name;
+      }
+      return this.addExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
+    };
+  }
+
+  private createBuilder(): FilterBuilder<any> {
+    return {
+      field: (path, ...extra: []) => {
+        refuseExtraArguments("field", extra);
+        if (!this.replace) this.paths.checkPath(path);
+        const names = path.split(".");
+        return this.addExpression((row) => readPath(row, names), path);
+      },
+      eq: this.createComparison("eq", (order) => order === 0),
+      neq: this.createComparison("neq", (order) => order !== 0),
+      lt: this.createComparison("lt", (order) => order < 0),
+      lte: this.createComparison("lte", (order) => order <= 0),
+      gt: this.createComparison("gt", (order) => order > 0),
+      gte: this.createComparison("gte", (order) => order >= 0),
+      and: (...operands) => {
+        this.addOperands("and", operands);
+        return this.addExpression((row) => operands.every((operand) => evaluate(operand, row)));
+      },
+      or: (...operands) => {
+        this.addOperands("or", operands);
+        return this.addExpression((row) => operands.some((operand) => evaluate(operand, row)));
+      },
+      not: (operand, ...extra: []) => {
+        refuseExtraArguments("not", extra);
+        this.addOperands("not", [operand]);
+        return this.addExpression((row) => !evaluate(operand, row));
+      },
+    };
+  }
+}
