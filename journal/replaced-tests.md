@@ -132,3 +132,18 @@ A model that wrote none of these tests broke the product on purpose, in one line
 
 Four of the tests that `make test-race` skips were also run under the detector, once, on two cores. None reported a race. `TestBundleStoresALibraryOnce` and `TestLoopsThatKeepNothingRunInBoundedMemory` passed.
 `TestDeployThatBreaksJobsLosesNone/limit_exceeded` timed out with its 20 jobs, and passed in 6 s with one. The TypeScript `TestWaitingForACPUIsNotRunningTime`, which takes 5 s without the detector, was stopped after 160 s.
+
+## Tests that the fixes after 7038974d changed
+
+A model that did not write the change compared each with its predecessor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRunsOfARecurringActionHaveTheirOwnIDsAndDoNotOverlap` | A failed run is kept, and not replaced by the next | As strict |
+| `TestIdempotencyKeyCommitsOnceForEachCaller` | Other arguments are refused, and do not get the first result | As strict |
+| `TestSweepDeletesOnlyFullAllowances` | Its store reports unknown outcomes | Stricter |
+| `TestMemoryBudget` | It has the load again that had exposed the refusal of a full connection, and a phase of large calls | As strict as before that was removed. The new phase accepts any error code |
+| `TestUnreadRepliesEndTheirConnection` | It sends mutations, since a disconnect for queries caused a livelock | As strict; a new test covers queries |
+| `TestConnectionsBeforeTheirFirstCallDelayNoPush` | Replaced by `TestReadsOfSocketsDelayNoPush`, since it pinned the replaced queue | Stricter |
+| `TestKnownIssueOverloadOnALongPathLosesGoodput` | Its fixed cases assert 85% | Stricter |
+| `TestIdleOracleFollowsTheClock` | Its step of the clock needs `FollowsClockSteps` | Weaker for the default, which `TestOracleRaisesItsCeilingAsTimePasses` now covers |

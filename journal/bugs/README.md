@@ -156,6 +156,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A storage that began to fail blocked the queue](failed-storage-blocks-queue.md)
 - [`fetch` behaved as `net/http` does](fetch-had-go-defaults.md)
 - [A filter expression or a range silently dropped a condition](filter-ignored-condition.md)
+- [Filters that the check missed gave wrong rows](filter-operator-on-field.md)
 - [A filter missed rows without a field named `constructor`](filter-reads-inherited-property.md)
 - [A request committed after its retry had got a final error](final-error-then-commit.md)
 - [A new paginated list waited for the reply to an optimistic mutation](first-page-waits-for-reply.md)
@@ -269,6 +270,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A late batch undid writes after the import of an edited file](late-batch-undoes-next-import.md)
 - [A copy that started late waited for a discarded copy](late-copy-waits-for-discarded-copy.md)
 - [A mutation that could not be stored ran after a later one](late-key-reorders-queue.md)
+- [A query that outlasted its connection left a memory charge](late-reply-leaks-charge.md)
 - [Results were late without a stale notice](late-result-without-stale.md)
 - [A subscription without a first result could wait 3 s for its stale notice](late-stale-before-first-result.md)
 - [A closed client's late write made a mutation run twice](late-write-after-close-runs-twice.md)
@@ -302,6 +304,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A lost region of the job queue stopped all later jobs](lost-queue-region-stops-jobs.md)
 - [A lost region prolonged the stale marks of a Go client's other subscriptions](lost-region-delays-go-recovery.md)
 - [One lost region turned off read-ahead for all keys](lost-region-disables-read-ahead.md)
+- [Large mutations that waited for a lost region delayed the pushes of healthy tables](lost-region-holds-run-memory.md)
 - [A lost region of request records stalls mutations of other keys](lost-request-region.md)
 - [`Date` did not read a timestamp with a lowercase `t` or `z`](lowercase-timestamp.md)
 - [A damaged MANIFEST dropped flushed rows](manifest-bit-flip.md)
