@@ -75,15 +75,15 @@ func RunContinuous(ctx context.Context, client *kvclient.Client, location Locati
 	if err := checkVariablesKey(options.VariablesKey); err != nil {
 		return err
 	}
+	if options.Registerer != nil {
+		b.registerMetrics()
+	}
 	log, err := b.openLog(ctx)
 	for ; isTransient(err) && ctx.Err() == nil; log, err = b.openLog(ctx) {
 		b.Logger.Error("the start has failed, and will be retried", "error", err)
 	}
 	if err != nil {
 		return err
-	}
-	if options.Registerer != nil {
-		b.registerMetrics()
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/changelog"
@@ -330,7 +332,8 @@ func TestContinuousBackupThatStartsDuringAnOutageWaits(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	lines, ended := make(signalingWriter, 1), make(chan error, 1)
-	options := ContinuousOptions{Options: Options{Timeout: 20 * time.Millisecond}, Logger: slog.New(slog.NewTextHandler(lines, nil))}
+	registry := prometheus.NewRegistry()
+	options := ContinuousOptions{Options: Options{Timeout: 20 * time.Millisecond}, Logger: slog.New(slog.NewTextHandler(lines, nil)), Registerer: registry}
 	go func() { ended <- RunContinuous(ctx, client, directory(t.TempDir()), options) }()
 	select {
 	case err := <-ended:
@@ -338,6 +341,7 @@ func TestContinuousBackupThatStartsDuringAnOutageWaits(t *testing.T) {
 	case line := <-lines:
 		require.Contains(t, line, "will be retried")
 	}
+	require.Equal(t, 1, testutil.CollectAndCount(registry, "readset_backup_lag_seconds"))
 	stop()
 	require.Error(t, <-ended)
 }
