@@ -108,12 +108,52 @@ Clients without a request window, as released ones are, had no departure at 5x e
 The best 6 s of a ramp were the first measure. Commits run ahead of their pushes for some seconds, and 70% of that rate already made servers late. The benchmark now holds that rate for 12 s, and takes the goodput.
 That is still the saturated throughput, and so stricter than the [capacity at a claim p99 of 100 ms](../docs/performance.md#on-8-cores).
 
+## Resuming on the same server
+
+Both clients dialed a lost server last. After a reset each thus resumed on a server whose cache lacked its rows, and again when it returned. They now keep the order of rank if a socket of
+3 s or older has ended without a close frame or a `drain`. A killed server refuses that dial. One whose address has gone with it costs a step of 380 ms, which is less than the 1.2 s of a silence.
+
+The guess was that this would halve the recovery. **It did not show.** Three pairs ran side by side on the EPYC, observed for 55 s, and the host took 0.5 cores in the first. None had a violation.
+
+| | Lost server last | Same server |
+|---|---|---|
+| `busy-reset-sockets`: offered a second | 2,454, 3,074, 3,095 | 2,636, 3,223, 3,336 |
+| Time to normal, s | 25, 39, 29 | 31, over 55, 20 |
+| Slowest answer; resume p99, s | 26, 35, 30; 17, 18, 18 | 34, 79, 21; 20, 18, 14 |
+| Reconnects of 17,000 clients | 29,070, 23,574, 24,871 | 20,111, 25,164, 17,390 |
+| `kill-server` at scale 0.02: dials | 1,846, 1,788, 1,800 | 3,538, 3,542, 3,537 |
+| Resume p99, s | 1.28, 1.09, 0.83 | 2.08, 0.95, 0.94 |
+
+Two earlier runs with the same server took over 30 s there, and 11 s on shared cores. The time varies with the hedged dials: 21,000 dials in the fastest run of the table, and 61,000 in the slowest, whose 8,000 further reconnects were not traced.
+The change stays, since it removes a disconnection of every client.
+
+## The misses with TypeScript
+
+**Goodput at 5x.** A client with a backlog offers its server two mutations, and a dispatcher all of its few. Postings were 773 of 59,146 commits, where their share is 237. Each runs about 40 `driverOffers` again, and
+those of the hub are pushed to 10,000 sockets. In a shared run's profile, runs of queries took 26% of the servers' CPU, writes 27%, reads with their refusals 7%, and mutations 11%.
+
+As a control, drivers sent the postings, which left 297 among 81,863 commits. Goodput was 4,030 and 3,250 a second, or 115 and 81% of each run's capacity, against 2,910 and 3,070, or 79 and 84%.
+So the mix costs goodput, but the second pair shows that it is not the whole miss. The measured capacity itself varied from 2,850 to 3,990.
+`TestKnownIssueOverloadFavorsCostlyMutationsOfLightCallers` shows the mechanism.
+
+| Considered, not built | Why not |
+|---|---|
+| Admit in the order of the request ids' times | It keeps the mix, but every user then waits behind one user's backlog |
+| Charge a caller for the re-runs of its commits | They run on all servers, and a commit does not name its caller |
+| Clients report their backlog | It changes the protocol, and rewards a client that overstates it |
+
+**Departures at 2x** are moves, and no silences. Three runs logged each sample of the balancers, and had 21, 0 and 3 departures, all after a `move`. Neither trace had a collection at its first departure. One server had no backlog,
+since it could admit all that its own clients offered. Another had to push those commits too, and its pool was 0.6 to 1 s late. The first is then a valid target. At 5x every server has a backlog, and nobody leaves.
+See `TestKnownIssueOverloadMovesClientsToAServerWithoutABacklog`.
+
+Counting a backlog as lateness in the leases might have prevented the 3. The 21 left within 1.5 s of the overload's start, when the samples were those of one slow server. The fix is that admission yields to the delay of other servers' pushes,
+which must not let one slow server throttle the cluster.
+
 ## What stands in the way
 
 - **A reset of all sockets is no longer a collapse, but it is work.** Goodput is about half of the capacity during the 22 s of resumes, and the backlog then drains at the remaining 30%. The profile is flat: writes 25%, handshakes 12%,
-  reads 10%, sweeps of progress 7%, functions 6%, the removal of the old subscriptions 5%. Each client also goes to another server first, and later returns, which doubles the resumes. A client that tried its own server first, and a server that kept
-  its queries for some seconds, would save most of that. It would add a round trip to every real failover, which has no slack, so it was not built.
-- **Turns among callers change the mix.** Dispatchers offer little, so all their postings commit: 1,811 of 106,000 mutations at 5x, where their share is 420. Postings and claims cause most of the re-runs that cannot be patched. That is probably why
-  TypeScript misses at 5x; it was not profiled. Charging a caller for the re-runs of its commits would correct it.
-- **Admission is local, and pushes are not.** A server that is collecting still gets the pushes of all others' commits. Its pool is then late by about a second, which sets the push delay's p99, and at the start of an overload moves some clients.
+  reads 10%, sweeps of progress 7%, functions 6%, the removal of the old subscriptions 5%. A server could keep a lost socket's queries for some seconds,
+  which would save the functions and the removals. That was not built: their memory would be charged to nobody, or twice to a client that returns.
+- **Turns among callers change the mix.** Dispatchers offer little, so all their postings commit: 1,811 of 106,000 mutations at 5x, where their share is 420. Postings and claims cause most of the re-runs that cannot be patched. See [the misses with TypeScript](#the-misses-with-typescript).
+- **Admission is local, and pushes are not.** A server that is collecting, or has less of the shared cores, still gets the pushes of all others' commits. Its pool is then late by about a second, which sets the push delay's p99, and at the start of an overload moves some clients.
 - The failure of a zone at the fleet's size, and 340,000 sockets, were not run again. The ten dials of a silence remain: a pause of 3 s costs five dials for each client, and an eighth of them left in one run.
