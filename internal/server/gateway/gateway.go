@@ -191,7 +191,11 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 	close(g.draining)
 	g.httpServer.SetKeepAlivesEnabled(false)
 	g.drainConnections(ctx, drainDuration)
-	_ = g.httpServer.Close() // fails only if the listener is already closed
+	// A request leaves the server's usage before its HTTP response is written.
+	writeContext, cancel := context.WithTimeout(ctx, min(drainDuration, closeTimeout))
+	defer cancel()
+	_ = g.httpServer.Shutdown(writeContext) // Close ends what remains
+	_ = g.httpServer.Close()                // fails only if the listener is already closed
 	for _, c := range g.registry.listConnections() {
 		c.mutex.Lock()
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
