@@ -115,6 +115,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Dials keep their own link congested](dials-congest-their-link.md)
 - [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)
 - [A drain counted a voter whose disk had stalled](drain-counts-stalled-disk.md)
+- [A drain could cut off the last HTTP response](drain-cuts-last-response.md)
 - [Draining a leader removed the pins of its regions](drain-removes-pin.md)
 - [`node drain` succeeded while another node was dead](drain-with-dead-node.md)
 - [A move made a drained node a voter](drained-learner-becomes-voter.md)
@@ -439,6 +440,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [After an overload, slow calls blocked all other calls of their client](request-window-blocks-healthy-calls.md)
 - [A large reservation blocked rows that its mutation never touched](reservation-covers-unrelated-rows.md)
 - [A killed server's reservation blocked its rows for up to 10 s](reservation-outlives-server.md)
+- [A reset socket cost its client two resumes](reset-costs-two-resumes.md)
 - [The pattern of a rest parameter counted toward `length`](rest-pattern-length.md)
 - [`import --restart` duplicated rows after a resumed import](restart-duplicates-rows.md)
 - [A restart forgot a pending sweep](restart-forgets-sweep.md)
