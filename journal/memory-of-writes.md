@@ -87,6 +87,19 @@ All bulk jobs succeeded. The other mutations got `overloaded`, except 21 `unavai
 I had taken the peaks of storage for the collector's overshoot, and the larger margin barely lowered them. The trace showed up to 864 MiB of *live* heap at the leader: its cache of 512 MiB, and by the
 profile and the code, the Raft entries of two checkpoints and the recent commits. With both scaled to the budget, the live heap peaked at 729 MiB during the import.
 
+Later runs, with all other fixes, **missed the budget** during the large calls:
+
+| Cores; load of the machine | Largest store | Server |
+|---|---|---|
+| Load 175 to 205 | 1,102 | 994 |
+| Load 50 to 110 | 886 | 1,014 |
+| 32; 30 to 45 | 1,008 | 1,149 |
+| The same, before the [second exemption](bugs/lost-region-holds-run-memory.md) | 1,033 | 1,082 |
+| 4; about 40 | 884 | 1,027 |
+
+So that exemption is not the cause. These peaks have not been profiled. At 1 GiB the limits of the server's parts add up to over 1.5 GiB, mostly because TypeScript heaps
+get at least the 512 MiB of one run (`TestKnownIssuePartsOfAServerExceedASmallMemoryBudget`).
+
 ## Cost
 
 - A refused mutation has wasted the part of its run before the refusal. Callers that retried every half second got 4,876 refusals for 71 commits.

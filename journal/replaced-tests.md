@@ -146,4 +146,6 @@ A model that did not write the change compared each with its predecessor.
 | `TestUnreadRepliesEndTheirConnection` | It sends mutations, since a disconnect for queries caused a livelock | As strict; a new test covers queries |
 | `TestConnectionsBeforeTheirFirstCallDelayNoPush` | Replaced by `TestReadsOfSocketsDelayNoPush`, since it pinned the replaced queue | Stricter |
 | `TestKnownIssueOverloadOnALongPathLosesGoodput` | Its fixed cases assert 85% | Stricter |
+| `TestDeployThatBreaksJobsLosesNone/limit_exceeded` | It builds the same string from blocks, which takes 4 s instead of 38 under the detector | As strict |
+| Two tests of deploys beside a lost region | They close the node that cannot reach it before they deploy again, since it could take over and abandon that deploy | As strict |
 | `TestIdleOracleFollowsTheClock` | Its step of the clock needs `FollowsClockSteps` | Weaker for the default, which `TestOracleRaisesItsCeilingAsTimePasses` now covers |

@@ -21,3 +21,7 @@
 - **Cost:** In CPU time on a shared machine, medians of five alternating runs: a query that filters one row went from 112 to 117 µs, and a scan of 500 rows showed no change beyond noise.
   With an unused field of distinct values, that scan went from 2.5 to 3.6 ms.
 - **Test:** `TestQueryThatWouldIgnoreAConditionFailsTheRun`.
+
+An independent test of this fix found valid filters that it refused or slowed. An unused field may now lead into an array, and rows are probed once for each combination of
+falsy values (`TestUnusedFieldMayLeadIntoAnArray`, `TestFilterThatMemoizesFieldsIsNotCalledForEachRow`). The forms of `TestKnownIssueValidFilterIsRefused` stay refused. The checks
+are kept, since an error is better than wrong rows.

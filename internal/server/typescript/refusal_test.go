@@ -246,3 +246,39 @@ func TestKnownIssueStrictComparisonInAHelperIsConstant(t *testing.T) {
 		export const count = query(async ({ db }) => (await db.query("loads").filter((q) => q.and(isNotLast(q))).collect()).length);`)
 	knownissue.ExpectFailure(t, checkCountQuery(t, app, "19"))
 }
+
+func TestUnusedFieldMayLeadIntoAnArray(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1, extra: [1] }));
+		export const list = query(({ db }) => db.query("loads").filter((q) => (q.field("extra.kind"), q.eq(q.field("rate"), 1))).collect());`)
+	require.NoError(t, checkListQuery(t, app))
+}
+
+func TestFilterThatMemoizesFieldsIsNotCalledForEachRow(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(async ({ db }) => {
+			for (let index = 0; index < 100; index++) await db.insert("loads", { id: "a" + index, depot: "north", rate: 0 });
+		});
+		export const list = query(async ({ db }) => {
+			let callCount = 0;
+			await db.query("loads").filter((q) => {
+				callCount++;
+				const fields = {}, getField = (name) => (fields[name] ??= q.field(name));
+				return q.or(q.eq(getField("rate"), 0), q.eq(getField("rate"), 1));
+			}).collect();
+			if (callCount > 10) throw new Error(callCount + " calls");
+		});`)
+	require.NoError(t, checkListQuery(t, app))
+}
+
+func TestKnownIssueValidFilterIsRefused(t *testing.T) {
+	for name, predicate := range map[string]string{
+		"default parameter": `((field = q.field("depot")) => q.eq(field, "t1"))(q.field("truck"))`,
+		"single condition":  `((list) => (list.length === 1 ? list[0] : q.and(...list)))([q.eq(q.field("rate"), 1), false].filter(Boolean))`,
+		"value names field": `((view) => q.neq(view, "selected"))(["depot"][0])`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
+				export const list = query(({ db }) => db.query("loads").filter((q) => `+predicate+`).collect());`)
+			knownissue.ExpectFailure(t, checkListQuery(t, app))
+		})
+	}
+}

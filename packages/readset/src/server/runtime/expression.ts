@@ -21,7 +21,7 @@ export class RowExpression<T> implements Expression<T> {
 
   /** `expressionIndex` counts the earlier expressions of its build. `key` is the path of a field, or else counts the earlier conditions. */
   constructor(
-    readonly evaluate: (row: any) => T,
+    readonly evaluate: (row: any, acceptsArray?: boolean) => T,
     readonly expressionIndex: number,
     readonly key: string | number,
   ) {}
@@ -54,10 +54,11 @@ function compare(left: any, right: any): number {
   return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
-/** Returns undefined if a field on the way is absent, or is not an object. */
-function readPath(row: unknown, names: string[]): any {
+/** Returns undefined if a field on the way is absent, or is not an object. With `acceptsArray` it returns an array on the way. */
+function readPath(row: unknown, names: string[], acceptsArray = false): any {
   let value: any = row;
   for (const name of names) {
+    if (Array.isArray(value) && acceptsArray) return value;
     if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
     if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
     value = value[name];
@@ -110,7 +111,7 @@ export class ExpressionBuild {
     if (operand instanceof RowExpression) operand.isUsed = true;
   }
 
-  private addExpression(evaluateRow: (row: unknown) => unknown, path?: string): any {
+  private addExpression(evaluateRow: RowExpression<unknown>["evaluate"], path?: string): any {
     const expression = new RowExpression(evaluateRow, this.expressions.length, path ?? this.conditions.length);
     this.expressions.push(expression);
     (path === undefined ? this.conditions : this.fields).push(expression);
@@ -145,7 +146,7 @@ export class ExpressionBuild {
         refuseExtraArguments("field", extra);
         if (!this.replace) this.paths.checkPath(path);
         const names = path.split(".");
-        return this.addExpression((row) => readPath(row, names), path);
+        return this.addExpression((row, acceptsArray) => readPath(row, names, acceptsArray), path);
       },
       eq: this.createComparison("eq", (order) => order === 0),
       neq: this.createComparison("neq", (order) => order !== 0),

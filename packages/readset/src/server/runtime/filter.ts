@@ -85,18 +85,26 @@ function createRowCheck(
       ),
     );
   const samples = unusedFields.map((field) => ({ field, checkedValues: new Set<unknown>() }));
+  const checkedFalsyValues = new Set<string>();
+  const hasNewFalsyValues = (row: unknown) => {
+    const values = build.fields.map((field) => field.evaluate(row, true));
+    const key = values.map((value) => (value ? "true" : `${value}`)).join();
+    if (values.every(Boolean) || checkedFalsyValues.has(key)) return false;
+    checkedFalsyValues.add(key);
+    return true;
+  };
   return (row: unknown): void => {
-    let needsProbe = hasDefault && build.fields.some((field) => !field.evaluate(row));
+    let needsProbe = hasDefault && hasNewFalsyValues(row);
     for (let index = 0; index < samples.length; index++) {
       const { field, checkedValues } = samples[index]!;
       const checkedCount = checkedValues.size;
-      if (checkedCount < MAX_CHECKED_VALUE_COUNT) checkedValues.add(field.evaluate(row));
+      if (checkedCount < MAX_CHECKED_VALUE_COUNT) checkedValues.add(field.evaluate(row, true));
       needsProbe ||= checkedValues.size > checkedCount;
     }
     if (!needsProbe) return;
     const values = new Map<unknown, unknown>();
     for (const field of hasDefault ? build.fields : unusedFields) {
-      const value = field.evaluate(row);
+      const value = field.evaluate(row, true);
       if (!value || unusedFields.includes(field)) values.set(field.key, value);
     }
     // A constant that is random, or changes during the scan, also differs without any replacement.
