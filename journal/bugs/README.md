@@ -115,7 +115,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Dials keep their own link congested](dials-congest-their-link.md)
 - [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)
 - [A drain counted a voter whose disk had stalled](drain-counts-stalled-disk.md)
-- [A drain could cut off the last HTTP response](drain-cuts-last-response.md)
+- [A drain could cut off the last HTTP response (partly open)](drain-cuts-last-response.md)
 - [Draining a leader removed the pins of its regions](drain-removes-pin.md)
 - [`node drain` succeeded while another node was dead](drain-with-dead-node.md)
 - [A move made a drained node a voter](drained-learner-becomes-voter.md)

@@ -1,4 +1,4 @@
-# A drain could cut off the last HTTP response
+# A drain could cut off the last HTTP response (partly open)
 
 **Found by.** Repeated runs of the tests of actions on busy cores: `TestNestedActionStartsDuringADrain` failed 1 of 32, with EOF in place of the action's result.
 
@@ -9,5 +9,8 @@
 **Failed attempt.** The EOF was first taken for the reuse of an idle connection that the drain had closed. The test still failed without keep-alive.
 
 **Cost.** A shutdown takes up to 1 s longer while an HTTP connection is active or has sent no request yet.
+
+**Still open.** An independent test of this fix read a result of 12 MB at 2 MB/s, and got 2.2 MB of it. The request should stay in the server's usage until its response is written.
+`TestKnownIssueShutdownCutsOffASlowResponse` shows it.
 
 **Test.** `TestShutdownWaitsForAnHTTPResponseThatIsBeingWritten`.
