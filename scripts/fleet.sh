@@ -10,7 +10,7 @@
 #   fleet.sh signal SIGNAL ROLE HOST             sends a signal to that process, and prints the time in Unix milliseconds
 #
 # STORAGE_HOSTS and SERVER_HOSTS list the machines, separated by spaces. Logs and samples go to OUTPUT_DIRECTORY, and stores to
-# DATA_DIRECTORY. NETWORK_PROCESS may name a process that carries the packets, such as a tunnel.
+# DATA_DIRECTORY. NETWORK_PROCESS may name a process that carries the packets, such as a tunnel, and NETWORK_DEVICE their interface.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 state_directory=$PWD/bin/fleet
@@ -45,7 +45,8 @@ start_process() {
   [ ! -e "$prefix.sampler.pid" ] || kill "$(cat "$prefix.sampler.pid")" 2>/dev/null || true
   bin/readset-bench "${@:5}" >>"$prefix.log" 2>&1 </dev/null &
   echo $! >"$prefix.pid"
-  bin/readset-bench sample --pid $! --interval "$3" --url "$4" --network-process "${NETWORK_PROCESS:-}" >>"$prefix.jsonl" 2>>"$prefix.log" </dev/null &
+  bin/readset-bench sample --pid $! --interval "$3" --url "$4" --network-process "${NETWORK_PROCESS:-}" --network-device "${NETWORK_DEVICE:-}" \
+    --probe "$(format_hosts %s:7402 "${storage_hosts[@]}")" >>"$prefix.jsonl" 2>>"$prefix.log" </dev/null &
   echo $! >"$prefix.sampler.pid"
 }
 

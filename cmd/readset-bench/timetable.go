@@ -25,6 +25,8 @@ func newSampleCommand() *cobra.Command {
 	command.Flags().IntVar(&options.ProcessID, "pid", 0, "process id of the node or the generator")
 	command.Flags().StringVar(&options.URL, "url", "", "base URL of the node's /metrics")
 	command.Flags().StringVar(&options.NetworkProcess, "network-process", "", "command name of a process that carries this machine's packets, such as a tunnel")
+	command.Flags().StringVar(&options.NetworkDevice, "network-device", "", "network interface whose packets are counted")
+	command.Flags().StringSliceVar(&options.ProbeAddresses, "probe", nil, "closed TCP ports of other machines, to which the network's own round trip is measured")
 	return command
 }
 

@@ -15,7 +15,7 @@ import (
 // stageNames are the histograms of a report: the stages of a commit and its pushes in their order, and then totals.
 var stageNames = []string{
 	"queue", "run", "commit", "lock", "timestamp", "replicate", "resolve", "fetch", "rerun", "write",
-	"mutation_seconds", "commit_to_push_seconds", "round_trip_seconds",
+	"mutation_seconds", "commit_to_push_seconds", "round_trip_seconds", networkRoundTrip, timerDelay,
 }
 
 // failoverGauges rise on a server, in this order, as it takes the clients of another.
@@ -105,6 +105,7 @@ func writeCores(text *strings.Builder, machinesByRole map[string][]*machine) {
 		{"The node's process, cores", nodeTime, "%.2f"},
 		{"Its threads that wait for a core", nodeQueueTime, "%.2f"},
 		{"The network's process, cores", networkTime, "%.2f"},
+		{"Packets of the device a second, both ways", packetCount, "%.0f"},
 		{"TCP segments sent a second", segmentCount, "%.0f"},
 		{"Retransmissions a second", retransmitCount, "%.0f"},
 	} {

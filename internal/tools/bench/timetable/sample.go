@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -35,6 +36,11 @@ const (
 	nodeTime      = "node"
 	nodeQueueTime = "node_queue"
 	networkTime   = "network_process"
+	// packetCount is the packets that SampleOptions.NetworkDevice has sent and received.
+	packetCount = "packets"
+	// These two are histograms of the probe.
+	networkRoundTrip = "network_round_trip_seconds"
+	timerDelay       = "timer_delay_seconds"
 )
 
 // sample is one line of a file.
@@ -51,6 +57,10 @@ type SampleOptions struct {
 	ProcessID int
 	// NetworkProcess is the command name of a process that carries the machine's packets, such as a tunnel, or empty.
 	NetworkProcess string
+	// NetworkDevice is the interface whose packets are counted, or empty.
+	NetworkDevice string
+	// ProbeAddresses are closed TCP ports of other machines, to which the round trip is measured.
+	ProbeAddresses []string
 	// URL serves the node's /metrics. It is empty for a generator.
 	URL, AdminToken string
 }
@@ -65,13 +75,22 @@ func Record(ctx context.Context, options SampleOptions, output io.Writer) error 
 	if err != nil {
 		return err
 	}
+	ctx, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
+	probe := newProbe()
+	go probe.run(ctx, options.ProbeAddresses)
 	encoder, previous := json.NewEncoder(output), map[string]float64{}
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for ticks := time.Tick(options.Interval); ctx.Err() == nil; {
 		next := sample{UnixMillis: time.Now().UnixMilli(), Values: map[string]float64{}}
-		if err := readMachine(files, next.Values); err != nil {
+		if err := readMachine(files, options.NetworkDevice, next.Values); err != nil {
 			return err
 		}
+		probeFamilies, err := probe.registry.Gather()
+		if err != nil {
+			return err
+		}
+		addMetrics(slices.Values(probeFamilies), next.Values)
 		readProcess(files, options.ProcessID, next.Values, nodeTime, nodeQueueTime)
 		if networkProcessID != 0 {
 			readProcess(files, networkProcessID, next.Values, networkTime, networkTime+"_queue")
@@ -83,7 +102,7 @@ func Record(ctx context.Context, options SampleOptions, output io.Writer) error 
 			if err != nil {
 				warnings.Do(func() { slog.Warn("a sample lacks the node's metrics", "error", err) })
 			}
-			addMetrics(families, next.Values)
+			addMetrics(maps.Values(families), next.Values)
 		}
 		maps.DeleteFunc(next.Values, func(name string, value float64) bool { return previous[name] == value })
 		maps.Copy(previous, next.Values)
@@ -112,7 +131,7 @@ func findProcess(files procfs.FS, name string) (processID int, _ error) {
 	return 0, errors.Join(err, fmt.Errorf("no process has the command name %q", name))
 }
 
-func readMachine(files procfs.FS, values map[string]float64) error {
+func readMachine(files procfs.FS, networkDevice string, values map[string]float64) error {
 	stat, err := files.Stat()
 	if err != nil {
 		return err
@@ -125,6 +144,15 @@ func readMachine(files procfs.FS, values map[string]float64) error {
 	if err != nil {
 		return err
 	}
+	devices, err := self.NetDev()
+	if err != nil {
+		return err
+	}
+	device, isFound := devices[networkDevice]
+	if !isFound && networkDevice != "" {
+		return fmt.Errorf("no network device has the name %q", networkDevice)
+	}
+	values[packetCount] = float64(device.RxPackets + device.TxPackets)
 	total := stat.CPUTotal
 	values[coreCount], values[userTime], values[kernelTime] = float64(len(stat.CPU)), total.User+total.Nice, total.System+total.IRQ+total.SoftIRQ
 	values[diskWaitTime], values[idleTime], values[stolenTime] = total.Iowait, total.Idle, total.Steal
@@ -144,9 +172,9 @@ func readProcess(files procfs.FS, processID int, values map[string]float64, cpuN
 }
 
 // addMetrics sums each metric over its labels, except for the stage of a histogram.
-func addMetrics(families map[string]*dto.MetricFamily, values map[string]float64) {
-	for fullName, family := range families {
-		name, isOwn := strings.CutPrefix(fullName, "readset_")
+func addMetrics(families iter.Seq[*dto.MetricFamily], values map[string]float64) {
+	for family := range families {
+		name, isOwn := strings.CutPrefix(family.GetName(), "readset_")
 		if !isOwn {
 			continue
 		}

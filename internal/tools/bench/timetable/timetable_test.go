@@ -65,3 +65,15 @@ func TestSampleHasTheMachineTheProcessAndItsStages(t *testing.T) {
 	require.Positive(t, recorded.Values[coreCount])
 	require.Positive(t, recorded.Values[nodeTime])
 }
+
+func TestProbeCountsARefusalAsARoundTrip(t *testing.T) {
+	server := httptest.NewServer(nil)
+	server.Close()
+	probe := newProbe()
+	probe.measureRoundTrip(server.Listener.Addr().String())
+	probe.measureRoundTrip("no port")
+	families, err := probe.registry.Gather()
+	require.NoError(t, err)
+	require.Equal(t, "readset_"+networkRoundTrip, families[0].GetName())
+	require.EqualValues(t, 1, families[0].Metric[0].Histogram.GetSampleCount())
+}

@@ -1,0 +1,6 @@
+# Where the time goes
+
+**First question.** At the fleet's size a claim took 83 to 94 ms against a limit of about 20, with half of the cores idle. How much of that is the machines' network and hosts, and how much is our own
+waiting? One machine has neither 60 stores nor a cost for each packet, and a third of the fleet did not show it. It takes 60 storage nodes, 12 servers and 25 generators.
+
+**Second question,** for the same cluster. Which phase takes the 2.7 to 3.3 s after the loss of a server, and what breaks at twice the load?
