@@ -98,9 +98,10 @@ type loaderEvent struct {
 
 // loadRequest is one call of Store.TryRead.
 type loadRequest struct {
-	at     kv.Stamp
-	ranges []kv.ReadRange
-	reads  []sharedRead // parallel to ranges
+	at        kv.Stamp
+	startTime time.Duration
+	ranges    []kv.ReadRange
+	reads     []sharedRead // parallel to ranges
 }
 
 // sharedRead is the read of one range.
@@ -163,6 +164,7 @@ func (l *Loader) handleEvents(events []loaderEvent) {
 	}
 	for _, event := range events {
 		if event.request != nil {
+			l.cache.metrics.loadSeconds.Observe((l.cache.host.Now() - event.request.startTime).Seconds())
 			l.installResults(event)
 			for _, index := range event.indexes {
 				l.finishRead(&event.request.reads[index])
@@ -177,7 +179,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 	for _, load := range loads {
 		rangeCount += len(load.ranges)
 	}
-	request := &loadRequest{at: loads[0].at, ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
+	request := &loadRequest{at: loads[0].at, startTime: c.host.Now(), ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
 	for _, load := range loads {
 		for _, missed := range load.ranges {
 			hash := c.hashKey(missed.Span.Start)

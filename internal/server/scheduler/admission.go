@@ -162,6 +162,7 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 	u.mutex.Lock()
 	u.lastLabel = stamp.Timestamp - 1
 	u.mutex.Unlock()
+	s.metrics.joinSeconds.Observe((s.host.Now() - u.startTime).Seconds())
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

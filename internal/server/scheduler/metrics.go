@@ -13,7 +13,7 @@ import (
 type metrics struct {
 	runs, firstRuns, repeatedRuns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
 	patches, patchChecks, patchMismatches                                                      prometheus.Counter
-	rerunSeconds                                                                               prometheus.Observer
+	rerunSeconds, joinSeconds, firstResultSeconds                                              prometheus.Observer
 	pushLatency                                                                                prometheus.Histogram
 }
 
@@ -23,18 +23,20 @@ func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := metrics{
-		firstRuns:       newCounter("readset_query_first_runs_total", "Runs that gave a query its first result."),
-		runs:            newCounter("readset_query_runs_total", "Completed runs of queries: first runs and re-runs."),
-		abortedRuns:     newCounter("readset_query_aborted_runs_total", "Runs abandoned to wait for a frontier."),
-		repeatedRuns:    newCounter("readset_query_repeated_runs_total", "Attempts of first runs that ended at a cache miss."),
-		failedRuns:      newCounter("readset_query_failed_runs_total", "Runs that ended in a timeout, a limit or another unlabeled error."),
-		relabels:        newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
-		patches:         newCounter("readset_query_patches_total", "Results that were patched instead of computed by a run."),
-		patchChecks:     newCounter("readset_query_patch_checks_total", "Patched results that were compared with a run."),
-		patchMismatches: newCounter("readset_query_patch_mismatches_total", "Patched results that differed from a run, which turns patching off for the function."),
-		staleNotices:    newCounter("readset_stale_notices_total", "Subscriptions told that their label cannot advance."),
-		runSeconds:      newCounter("readset_query_run_seconds_total", "Duration of completed runs, storage waits included."),
-		rerunSeconds:    stage.NewObserver(registerer, "rerun"),
+		firstRuns:          newCounter("readset_query_first_runs_total", "Runs that gave a query its first result."),
+		runs:               newCounter("readset_query_runs_total", "Completed runs of queries: first runs and re-runs."),
+		abortedRuns:        newCounter("readset_query_aborted_runs_total", "Runs abandoned to wait for a frontier."),
+		repeatedRuns:       newCounter("readset_query_repeated_runs_total", "Attempts of first runs that ended at a cache miss."),
+		failedRuns:         newCounter("readset_query_failed_runs_total", "Runs that ended in a timeout, a limit or another unlabeled error."),
+		relabels:           newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
+		patches:            newCounter("readset_query_patches_total", "Results that were patched instead of computed by a run."),
+		patchChecks:        newCounter("readset_query_patch_checks_total", "Patched results that were compared with a run."),
+		patchMismatches:    newCounter("readset_query_patch_mismatches_total", "Patched results that differed from a run, which turns patching off for the function."),
+		staleNotices:       newCounter("readset_stale_notices_total", "Subscriptions told that their label cannot advance."),
+		runSeconds:         newCounter("readset_query_run_seconds_total", "Duration of completed runs, storage waits included."),
+		rerunSeconds:       stage.NewObserver(registerer, "rerun"),
+		joinSeconds:        stage.NewObserver(registerer, "join"),
+		firstResultSeconds: stage.NewObserver(registerer, "first_result"),
 		pushLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "readset_commit_to_push_seconds",
 			Help:    "Time from a commit timestamp to the delivery of a query's result to its last subscriber.",

@@ -164,6 +164,9 @@ func (u *Subscription) deliverResult(labeled labeledResult) {
 	if u.hasResult && labeled.firstChangedAt > u.lastLabel {
 		pending.commitTimestamp = labeled.firstChangedAt
 	}
+	if !u.hasResult {
+		u.scheduler.metrics.firstResultSeconds.Observe((u.scheduler.host.Now() - u.startTime).Seconds())
+	}
 	u.lastLabel, u.hasResult, u.isStale, u.failure = labeled.label.Timestamp, true, false, nil
 	if u.member != nil {
 		u.member.receiveResult(labeled, pending)
