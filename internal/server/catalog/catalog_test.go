@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -184,7 +185,8 @@ func TestIndexIsBackfilledUnderWritersAndDeletedWhenDropped(t *testing.T) {
 	const rowCount = 9000
 	c := newCluster(t)
 	deployer, writer := c.startLoadedNode(rowCount), c.startNode()
-	writer.Close() // the deployer does the backfill, and so reports every batch
+	deployer.Close() // without maintenance, Deploy does the backfill, and so reports every step
+	writer.Close()
 	var (
 		writers sync.WaitGroup
 		isDone  atomic.Bool
@@ -213,20 +215,25 @@ func TestIndexIsBackfilledUnderWritersAndDeletedWhenDropped(t *testing.T) {
 	require.Equal(t, `"0"`, writer.MustCall(t, "items:compare", ""))
 
 	remainingCount := c.countKeys(kv.TablePrefix) / 2
-	require.NoError(t, c.deploy(deployer, "plain"))
+	require.NoError(t, c.deploy(c.startNode(), "plain"))
 	c.waitUntil(func() bool { return c.countKeys(kv.TablePrefix) == remainingCount })
 }
 
+// Virtual time stands still while the deployer works, so the maintenance of the survivor cannot begin the backfill first.
 func TestAnotherServerFinishesTheBackfill(t *testing.T) {
-	c := newCluster(t)
-	deployer, survivor := c.startLoadedNode(9000), c.startNode()
-	deployer.Close()
-	ctx, kill := context.WithCancel(t.Context())
-	_, err := deployer.Deploy(ctx, []byte("indexed"), catalog.DeployOptions{Report: func(catalog.Progress) { kill() }})
-	require.ErrorIs(t, err, context.Canceled)
-	require.Equal(t, `"plain"`, survivor.MustCall(t, "items:version", ""))
-	c.waitUntil(func() bool { return survivor.MustCall(t, "items:version", "") == `"indexed"` })
-	require.Equal(t, `"0"`, survivor.MustCall(t, "items:compare", ""))
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{T: t, store: newAuditedStore(t, host.NewSystem())}
+		deployer, survivor := c.startLoadedNode(9000), c.startNode()
+		deployer.Close()
+		synctest.Wait() // for the first round of maintenance, which has no delay
+		ctx, kill := context.WithCancel(t.Context())
+		_, err := deployer.Deploy(ctx, []byte("indexed"), catalog.DeployOptions{Report: func(catalog.Progress) { kill() }})
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, `"plain"`, survivor.MustCall(t, "items:version", ""))
+		require.NotZero(t, c.countKeys(secondIndexSpan.Start...), "the deployer has indexed its first batch")
+		c.waitUntil(func() bool { return survivor.MustCall(t, "items:version", "") == `"indexed"` })
+		require.Equal(t, `"0"`, survivor.MustCall(t, "items:compare", ""))
+	})
 }
 
 func TestViolatedSchemaIsRefusedWithAnExampleRow(t *testing.T) {

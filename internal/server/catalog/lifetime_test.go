@@ -200,6 +200,7 @@ func TestEditThatKeepsRowsIsRefusedOnlyIfItRemovesSome(t *testing.T) {
 func TestRepeatedDeployWaitsForTheShorterLifetime(t *testing.T) {
 	c := startOfferCluster(t, "never")
 	c.mustPutOffers(0, 2500, 3*time.Hour)
+	c.Close() // or its maintenance might do the whole rewrite, of which Deploy would report nothing
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	_, err := c.Deploy(ctx, []byte("2h"), catalog.DeployOptions{AllowsBreakingChanges: true, Report: func(progress catalog.Progress) {
