@@ -101,11 +101,9 @@ func TestFailureOfACallWithoutAwaitFailsTheActionUnlessItIsHandled(t *testing.T)
 		export const record = mutation({ args: { id: v.string() }, handler: () => {} });
 		export const mutate = action((ctx) => void ctx.runMutation("app:record", { id: 17 }));
 		export const schedule = action((ctx) => void Promise.all([ctx.runMutation("app:record", { id: "a" }), ctx.scheduler.runAfter(0, "app:record", {})]));
-		export const handle = action((ctx) => void ctx.runMutation("app:record", { id: 17 }).catch(() => ctx.scheduler.runAfter(1e9, "app:record", { id: "a" })));
-		export const poll = action((ctx) => void (async () => { for (;;) await ctx.runMutation("app:record", { id: "a" }); })());`))
+		export const handle = action((ctx) => void ctx.runMutation("app:record", { id: 17 }).catch(() => ctx.scheduler.runAfter(1e9, "app:record", { id: "a" })));`))
 	require.Contains(t, f.requireFailure(f.admin, "app:mutate", nil, errorcode.FunctionError).Message, "invalid args to app:record")
 	require.Contains(t, f.requireFailure(f.admin, "app:schedule", nil, errorcode.FunctionError).Message, "cannot schedule")
-	f.requireAction(f.admin, "app:poll", nil, "null")
 	f.requireAction(f.admin, "app:handle", nil, "null")
 	require.Len(t, f.listJobs(), 1)
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/servertest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // nodeDriver follows testdata/web.js. It makes keys, with a signature of Node.js, and prints them with the results.
@@ -138,20 +137,4 @@ func TestDeclarationsOfActions(t *testing.T) {
 	}
 	require.NoError(t, f.deployModule("app", `const headers = new Headers({ mode: process.env.NODE_ENV }); export const a = action(() => [...headers, typeof process])`))
 	f.requireAction(f.admin, "app:a", nil, `[["mode", "production"], "object"]`)
-}
-
-func TestKnownIssueActionDropsTheRestOfAnUnawaitedCallback(t *testing.T) {
-	t.Parallel()
-	f := startServer(t, servertest.NewConfig())
-	require.NoError(t, f.deployModule("app", `export const read = query(() => null), later = mutation(() => null);
-		export const run = action((ctx) => [1, 2, 3].forEach(async () => {
-			await ctx.runQuery("app:read");
-			await ctx.scheduler.runAfter(1e9, "app:later");
-		}));`))
-	_, err := f.admin.RunAction(t.Context(), "app:run", nil)
-	var violation error
-	if jobCount := len(f.listJobs()); err == nil && jobCount != 3 {
-		violation = fmt.Errorf("the action succeeded, and scheduled %d of 3 jobs", jobCount)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -27,6 +27,11 @@ type actionRun struct {
 	hasProcessor      bool
 	vmBytes           int // charged to the host
 	abortedFetchCount int // by the end of the handler
+	// refusesCalls is set while the code runs that follows a call which has succeeded after the end of the action.
+	refusesCalls   bool
+	refusedCallIDs []int // whose promises are not rejected yet
+	// hasAbandonedCode tells that a call was refused, or that a detached call of an async function never returned.
+	hasAbandonedCode bool
 
 	calls       map[int]*actionCall // by id, until they are settled
 	lastCallID  int
@@ -76,6 +81,7 @@ func (i *instance) installActionRuntime(bytecode quickjs.Bytecode) (err error) {
 	if i.actionRuntime, err = i.vm.Evaluate(bytecode); err != nil {
 		return err
 	}
+	i.vm.TrackDetachedCalls()
 	builder := &hostBuilder{instance: i}
 	builder.add("startOperation", 3, i.startCall)
 	builder.add("abortOperation", 1, i.abortCall)
@@ -126,6 +132,9 @@ func (f *boundFunction) runAction(call *function.Call) (function.Outcome, error)
 	state.finishCalls()
 	if state.abortedFetchCount > 0 && outcome.Value != nil {
 		f.program.code.logger.Warn("an action returned while a fetch was in progress, which was aborted; is an await missing?", "function", f.name)
+	}
+	if state.hasAbandonedCode && outcome.Value != nil {
+		f.program.code.logger.Warn("an action ended before code that it had not awaited, whose further calls were not made; is an await missing?", "function", f.name)
 	}
 	return outcome, err
 }
@@ -193,37 +202,35 @@ func (i *instance) callActionHandler() ([]byte, error) {
 }
 
 // awaitResult runs reactions, timers and the completions of calls until promise is settled. err is that of its creation.
+//
+// It then continues while the app has a detached call of an async function, as in ids.forEach(async ...), and an operation is in
+// progress that could resume it. It does not wait for a timer alone, nor for the loser of a Promise.race, which is not detached.
 func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value, error) {
 	for err == nil {
 		if err = i.vm.RunJobs(); err != nil {
 			break
 		}
-		if !promise.IsPending() {
+		hasReturned := !promise.IsPending()
+		if hasReturned && (promise.IsRejected() || len(i.action.calls) == 0 || !i.vm.HasDetachedCall()) {
 			return i.awaitRemainingCalls(promise)
 		}
-		err = i.handleNextEvent()
+		err = i.handleNextEvent(hasReturned)
 	}
 	return quickjs.Undefined, err
 }
 
 // awaitRemainingCalls returns the result of the settled promise of a handler, once the calls that it has not awaited have completed.
-// Only the reactions to their failures still run, so that a failure which nothing handles fails the action.
 func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, error) {
 	for {
 		result, err := i.vm.GetResult(promise)
 		if err != nil || len(i.action.calls) == 0 {
+			i.action.hasAbandonedCode = i.action.hasAbandonedCode || i.vm.HasDetachedCall()
 			return result, err
 		}
 		i.action.abortFetches()
 		completed, err := i.awaitCompletion(function.MaxActionTimeout)
-		switch {
-		case err != nil || completed == nil || completed.isHead:
-		case completed.err == nil:
-			i.action.removeCall(completed)
-		default:
-			if err = i.settleCall(completed); err == nil {
-				err = i.vm.RunJobs()
-			}
+		if err == nil && completed != nil && !completed.isHead {
+			err = i.settleRemainingCall(completed)
 		}
 		if err != nil {
 			return quickjs.Undefined, err
@@ -231,10 +238,32 @@ func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, er
 	}
 }
 
-// handleNextEvent runs a timer, or waits for the next timer or call. Each event yields the processor.
-func (i *instance) handleNextEvent() error {
+// settleRemainingCall runs the reactions to a call that has completed after the end of the action. Those to a failure may make
+// calls. After a success, calls are rejected instead, so that a loop ends, and fails the action unless something handles that.
+// Calls in reaction to such a rejection never settle, since the loop may catch it.
+func (i *instance) settleRemainingCall(completed *actionCall) error {
 	a := i.action
-	remaining, err := i.callExport(i.actionRuntime, "runNextTimer")
+	a.refusesCalls, a.refusedCallIDs = completed.err == nil, nil
+	if err := i.settleCall(completed); err != nil {
+		return err
+	}
+	if err := i.vm.RunJobs(); err != nil {
+		return err
+	}
+	for _, id := range a.refusedCallIDs {
+		a.hasAbandonedCode = true
+		refused := &actionCall{id: id, err: function.NewUsageError("the action has ended, so this call was not made; await the promise that leads to it")}
+		if err := i.deliverOutcome(refused); err != nil {
+			return err
+		}
+	}
+	return i.vm.RunJobs()
+}
+
+// handleNextEvent runs a timer, or waits for the next timer or call. Each event yields the processor.
+func (i *instance) handleNextEvent(stopsIntervals bool) error {
+	a := i.action
+	remaining, err := i.callExport(i.actionRuntime, "runNextTimer", quickjs.NewBoolean(stopsIntervals))
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,10 @@ func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {
 		return quickjs.Undefined, err
 	}
 	a.lastCallID++
+	if a.refusesCalls {
+		a.refusedCallIDs = append(a.refusedCallIDs, a.lastCallID)
+		return quickjs.NewNumber(float64(a.lastCallID)), nil
+	}
 	call := &actionCall{id: a.lastCallID, isFetch: operation == "fetch", host: a.Host, completions: a.completions, chargedBytes: callBytes + len(text) + len(content)}
 	if err := i.addMemory(call.chargedBytes); err != nil {
 		return quickjs.Undefined, err
@@ -155,11 +159,15 @@ func (a *actionRun) removeCall(call *actionCall) (wasAborted bool) {
 	return wasAborted
 }
 
-// settleCall passes the outcome of call to the runtime.
-func (i *instance) settleCall(call *actionCall) (err error) {
+// settleCall releases call, and passes its outcome to the runtime.
+func (i *instance) settleCall(call *actionCall) error {
 	if wasAborted := i.action.removeCall(call); wasAborted {
-		return nil // the runtime has rejected its promise, or the action is ending
+		return context.Cause(i.action.Context) // without that cause, the runtime has rejected its promise, or the action is ending
 	}
+	return i.deliverOutcome(call)
+}
+
+func (i *instance) deliverOutcome(call *actionCall) (err error) {
 	var result quickjs.Value
 	content := quickjs.Null
 	if call.err != nil {

@@ -43,10 +43,13 @@ type asyncState struct {
 	// while that queue is empty.
 	jobs         []job
 	nextJobIndex int
+
+	tracksDetachedCalls bool
+	asyncCalls          []Value // retained promises, among which are those of all detached calls
 }
 
 func (s *asyncState) reset() {
-	s.continuations, s.jobs, s.nextJobIndex = s.continuations[:0], s.jobs[:0], 0
+	s.continuations, s.jobs, s.nextJobIndex, s.asyncCalls = s.continuations[:0], s.jobs[:0], 0, s.asyncCalls[:0]
 }
 
 func (vm *VM) installContinuations() {
@@ -68,13 +71,19 @@ func (vm *VM) addContinuation(next continuation) int32 {
 
 func callAsyncFunction(tls *libc.TLS, context uintptr, function, this engine.TJSValue, argumentCount int32, arguments uintptr, flags int32) engine.TJSValue {
 	vm := getVM(context)
-	if !vm.canUseContinuations() {
-		return callAsyncFunctionInEngine(tls, context, function, this, argumentCount, arguments, flags)
+	var promise Value
+	if vm.canUseContinuations() {
+		promise = vm.NewPromise()
+		state := createAsyncFrame(tls, context, function, this, argumentCount, arguments)
+		vm.stepFunction(vm.addContinuation(continuation{promise: promise, state: state}))
+		promise.retain()
+	} else {
+		promise = fromEngine(callAsyncFunctionInEngine(tls, context, function, this, argumentCount, arguments, flags))
 	}
-	promise := vm.NewPromise()
-	state := createAsyncFrame(tls, context, function, this, argumentCount, arguments)
-	vm.stepFunction(vm.addContinuation(continuation{promise: promise, state: state}))
-	return promise.retain().toEngine()
+	if vm.tracksDetachedCalls {
+		vm.recordAsyncCall(function, promise)
+	}
+	return promise.toEngine()
 }
 
 // stepFunction runs an async function until its next await or its end.

@@ -77,6 +77,11 @@ func (v Value) IsPending() bool {
 	return errors.Is(err, ErrPending)
 }
 
+// IsRejected reports whether v is a rejected promise.
+func (v Value) IsRejected() bool {
+	return v.hasClass(engine.EJS_CLASS_PROMISE) && getPromiseState(v).Fpromise_state == engine.EJS_PROMISE_REJECTED
+}
+
 func getOutcome(v Value) (Value, error) {
 	if !v.hasClass(engine.EJS_CLASS_PROMISE) {
 		return v, nil

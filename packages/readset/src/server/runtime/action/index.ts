@@ -129,8 +129,8 @@ export function receiveHead(id: number, head: ResponseHead): void {
   pendingOperations.get(id)?.onHead?.(head);
 }
 
-export function runNextTimer(): number {
-  return timers.runNext();
+export function runNextTimer(stopsIntervals: boolean): number {
+  return timers.runNext(stopsIntervals);
 }
 
 async function fetch(input: unknown, init?: RequestInit): Promise<Response> {

@@ -36,9 +36,10 @@ export class Timers {
   }
 
   /** Runs the earliest timer if it is due, and returns 0. Otherwise returns the time until it is, or Infinity. */
-  runNext(): number {
+  runNext(stopsIntervals: boolean): number {
     let next: [id: number, timer: Timer] | undefined;
     for (const entry of this.#timers) {
+      if (stopsIntervals && entry[1].intervalMs !== undefined) continue;
       if (next === undefined || entry[1].dueTime < next[1].dueTime) next = entry;
     }
     if (next === undefined) return Infinity;
