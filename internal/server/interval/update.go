@@ -18,6 +18,7 @@ type updateBuffers struct {
 	addresses        []address
 	deferredRemovals [rangeTreeCount][]address
 	ranges           rangeBatch
+	filterChanges    []keygroup.RangeChange
 }
 
 func (u *updateBuffers) reset() {
@@ -63,6 +64,8 @@ func (x *Index) applyChanges(records []address, readSet *ReadSet, queryID uint32
 			x.acquireRanges(&x.ranges[tree], batch, records, readSet, queryID)
 		}
 	}
+	x.filter.ApplyChanges(u.filterChanges)
+	u.filterChanges = u.filterChanges[:0]
 }
 
 // prefetchPointChanges prefetches what releasePoint and acquirePoint will touch.
@@ -160,7 +163,7 @@ func (x *Index) acquireRanges(tree *rangeTree, positions []int, records []addres
 			*readers = x.readers.addReader(*readers, queryID)
 		} else {
 			update.record, update.readers = x.records.addRecord(update.span, 0), queryID
-			x.filter.AddRange(update.span.decode(&x.keyBuffer))
+			x.update.filterChanges = append(x.update.filterChanges, keygroup.NewAddition(update.span.decode(&x.keyBuffer)))
 			added = append(added, *update)
 		}
 		records[positions[index]] = update.record
@@ -189,7 +192,7 @@ func (x *Index) releaseRanges(records []address, queryID uint32) {
 			continue
 		}
 		x.statistics.DistinctIntervalCount--
-		x.filter.RemoveRange(x.records.getSpan(record).decode(&x.keyBuffer))
+		u.filterChanges = append(u.filterChanges, keygroup.NewRemoval(x.records.getSpan(record).decode(&x.keyBuffer)))
 		if n.isRemovalLocal(record) {
 			n.removeEntry(position)
 			x.records.removeRecord(record)

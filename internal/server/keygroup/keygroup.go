@@ -51,12 +51,21 @@ func HashKey(key []byte) Hashes {
 // FindGroup returns the narrowest group that covers the range span, if there is a group. HashKey(key)[level] is hash for each key of span.
 func FindGroup(span kv.Span) (level Level, hash uint64, isFound bool) {
 	lengths := measurePrefixes(span.Start)
-	for level = LevelCount - 1; level >= 0; level-- {
+	level = findLevel(span, lengths)
+	if level == LevelCount {
+		return 0, 0, false
+	}
+	return level, xxh3.Hash(span.Start[:lengths[level]]), true
+}
+
+// findLevel returns the level of the narrowest group that covers span, or LevelCount. lengths is measurePrefixes(span.Start).
+func findLevel(span kv.Span, lengths [LevelCount]int) Level {
+	for level := LevelCount - 1; level >= 0; level-- {
 		if prefix := span.Start[:lengths[level]]; len(prefix) > 0 && (bytes.HasPrefix(span.End, prefix) || isPrefixEnd(span.End, prefix)) {
-			return level, xxh3.Hash(prefix), true
+			return level
 		}
 	}
-	return 0, 0, false
+	return LevelCount
 }
 
 // isPrefixEnd reports whether end is kv.GetPrefixEnd(prefix), without allocating that.

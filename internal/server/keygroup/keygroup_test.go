@@ -110,6 +110,21 @@ func TestHashMultisetMatchesMap(t *testing.T) {
 	})
 }
 
+func TestHashMultisetCountsBeyondTheLimitOfASlot(t *testing.T) {
+	const hash, addedCount = 7, 3 * maxCountInSlot
+	multiset := &hashMultiset{}
+	for index := range uint32(addedCount) {
+		multiset.add(hash)
+		multiset.add(hash + 1 + index) // grows the table
+	}
+	for range addedCount {
+		require.True(t, multiset.contains(hash))
+		multiset.remove(hash)
+	}
+	require.False(t, multiset.contains(hash))
+	require.Empty(t, multiset.excessCounts)
+}
+
 func TestFindGroupReturnsTheNarrowestLevel(t *testing.T) {
 	negative := value.NewNumber(-1).AppendKey([]byte{kv.TablePrefix, 7}) // ends with 0xff
 	for _, prefix := range [][]byte{newTruckPrefix(1), negative} {

@@ -1,14 +1,12 @@
 package match
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/server/interval"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func makeOptions(shape string) Options {
@@ -31,18 +29,15 @@ func TestEveryShapeMatchesWithoutViolation(t *testing.T) {
 	}
 }
 
-// The filter of key groups takes 16 to 32 bytes for each range that has a group of its own.
-func TestKnownIssuePrefixRangesExceedTheBytesOfAnInterval(t *testing.T) {
-	const maxBytesPerInterval = 80
-	options := makeOptions("prefixes")
-	options.IntervalCount = 300_000
-	report, err := Run(t.Context(), options)
-	require.NoError(t, err)
-	var violation error
-	if report.BytesPerInterval > maxBytesPerInterval {
-		violation = fmt.Errorf("an interval takes %.1f bytes, against a bound of %d", report.BytesPerInterval, maxBytesPerInterval)
+// Nearly every prefix range has a key group of its own, and so a slot in the filter. The two sizes are on either side of a doubling of its tables.
+func TestPrefixRangesStayWithinTheBytesOfAnInterval(t *testing.T) {
+	for _, intervalCount := range []int{280_000, 350_000} {
+		options := makeOptions("prefixes")
+		options.IntervalCount = intervalCount
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.LessOrEqual(t, report.BytesPerInterval, 80.0, "intervalCount %d", intervalCount)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestCheckerDetectsMissingAndExtraReaders(t *testing.T) {
