@@ -17,6 +17,9 @@ type testEngine struct {
 	slowSpan               kv.Span
 	stepTime, stallEndTime time.Duration
 	slowMoveCount          int // that have begun
+	// reportsDiskWaits tells diskWaitObserver of each wait for stallEndTime, as Pebble does on Linux.
+	reportsDiskWaits bool
+	diskWaitObserver engine.DiskWaitObserver
 	// stallsWrites makes a write to slowSpan wait for stallEndTime too.
 	stallsWrites bool
 	// setTime is what a batch takes for each pair, and ingestTime what an ingestion takes.
@@ -34,6 +37,18 @@ func (e *testEngine) sleep(duration time.Duration) {
 	if duration > 0 {
 		host.Sleep(e.host, duration)
 	}
+}
+
+func (e *testEngine) SetDiskWaitObserver(observer engine.DiskWaitObserver) {
+	e.diskWaitObserver = observer
+}
+
+func (e *testEngine) waitForStallEnd() {
+	if e.reportsDiskWaits {
+		e.diskWaitObserver.BeginDiskWait()
+		defer e.diskWaitObserver.EndDiskWait()
+	}
+	e.sleep(e.stallEndTime - e.host.Now())
 }
 
 // getLogByteCount returns the size of the write-ahead log.
@@ -91,7 +106,7 @@ func (i *testIterator) SeekPrefixGE(key []byte) bool { return i.SeekGE(key) }
 func (i *testIterator) chargeMove(isValid bool) bool {
 	if e := i.engine; isValid && e.slowSpan.Contains(i.Key()) {
 		e.slowMoveCount++
-		e.sleep(e.stallEndTime - e.host.Now())
+		e.waitForStallEnd()
 		if i.unchargedTime += e.stepTime; i.unchargedTime >= time.Millisecond {
 			e.sleep(i.unchargedTime)
 			i.unchargedTime = 0

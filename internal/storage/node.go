@@ -129,6 +129,7 @@ func (n *Node) connectComponents() {
 		GetWatermark: n.watermarks.get, GetSettledWatermark: n.watermarks.getSettled, Fail: n.fail,
 	}
 	n.Pool.OwnProcessors()
+	config.Engine.SetDiskWaitObserver(n.ReadPool)
 	n.BulkPool = batch.NewPool(h, max(1, tuning.WorkerCount*3/4), n.flush)
 	n.BulkPool.ExpectLongJobs()
 	n.WAL = wal.NewWriter(wal.Config{Host: h, Wake: config.LogSignal, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {

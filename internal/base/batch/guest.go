@@ -73,7 +73,7 @@ func (p *Pool) mayStartJob(w *Worker, now time.Duration) bool {
 	if w == p.guest.worker {
 		return p.counts[running] == 1 && now-p.guest.startTime < guestTime
 	}
-	return p.counts[running] <= p.getProcessorCount()
+	return p.counts[running] <= p.getProcessorCount()+p.getSubstituteCount()
 }
 
 // hasEarlyGuest reports whether the only running worker is a guest that will start further jobs.

@@ -68,6 +68,8 @@ type Pool struct {
 	idle        []*Worker       // the last is woken first, since its stack is still cached
 	counts      [stateCount]int // of busy workers
 
+	diskWaitCount int // see BeginDiskWait
+
 	guest            guest
 	spareGuestWorker *Worker
 	guestInterval    time.Duration // the mean time between two guests
@@ -152,9 +154,9 @@ func (p *Pool) startWorkerIfLate(now time.Duration) {
 	if p.root.queuedCount == 0 || p.isClosed {
 		return
 	}
-	if runningCount := p.counts[running]; !p.isStarting && runningCount < p.getProcessorCount() && len(p.busy) < maxWorkerCount {
+	if runningCount := p.counts[running] - p.getSubstituteCount(); !p.isStarting && runningCount < p.getProcessorCount() && len(p.busy) < maxWorkerCount {
 		leaf := p.chooseJob(now)
-		if leaf != nil && (runningCount == 0 || p.expectsLongJobs || leaf.getJobDelay(now) >= maxQueueDelay && !p.hasEarlyGuest(now)) {
+		if leaf != nil && (runningCount <= 0 || p.expectsLongJobs || leaf.getJobDelay(now) >= maxQueueDelay && !p.hasEarlyGuest(now)) {
 			p.startWorker()
 			return
 		}
@@ -184,15 +186,14 @@ func (p *Pool) startWorker() {
 
 // checkWorkers finds the long jobs. It repeats while jobs wait, or a job may be holding back the output of others.
 func (p *Pool) checkWorkers() {
-	now, needsFlush := p.host.Now(), false
+	now := p.host.Now()
 	p.mutex.Lock()
 	for _, w := range p.busy {
 		if w.leaf != nil && w.state == running && now-w.startTime >= LongJobTime {
 			w.markLong()
 		}
-		needsFlush = needsFlush || w.hasOutput
-		w.hasOutput = false
 	}
+	needsFlush := p.takeOutput()
 	p.isCheckPending = false
 	p.checkGuest(now)
 	p.startWorkerIfLate(now)
@@ -200,6 +201,14 @@ func (p *Pool) checkWorkers() {
 	if needsFlush {
 		p.flush()
 	}
+}
+
+// takeOutput reports whether a worker has output, which the caller must then flush.
+func (p *Pool) takeOutput() (hasOutput bool) {
+	for _, w := range p.busy {
+		hasOutput, w.hasOutput = hasOutput || w.hasOutput, false
+	}
+	return hasOutput
 }
 
 // stopWorker requires that w is running and has no job. It reports whether w is to wait for another.

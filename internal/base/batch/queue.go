@@ -277,7 +277,7 @@ func (q *queue) hasContinuation() bool {
 // A caller gets half of the processors for one cause; its part of a herd counts only while the cause is slow. A slow cause or
 // caller gets one more in all, which is left for other callers of that cause, or for other causes of that caller.
 func (p *Pool) isCapped(q *queue, now time.Duration) bool {
-	half, flow := int32(p.GetProcessorShare()), q.flow
+	half, flow := int32(p.GetProcessorShare()+p.getSubstituteCount()), q.flow
 	switch {
 	case flow == nil || flow.runningCount < half:
 		return false

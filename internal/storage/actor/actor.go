@@ -30,6 +30,7 @@ type actor struct {
 	regionID uint64
 	mailbox  *batch.Mailbox[event]
 	readFlow batch.Flow                           // of ReadPool
+	scanFlow batch.Flow                           // likewise, for commits, which must not queue behind the reads
 	status   atomic.Pointer[system.ReplicaStatus] // nil without a replica
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.

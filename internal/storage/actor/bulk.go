@@ -28,11 +28,11 @@ func isBulkWrite(command *format.Command) bool {
 }
 
 // chooseReadQueue returns where a read of the disk waits for a worker.
-func (a *actor) chooseReadQueue(isBulk bool) (*batch.Pool, batch.Route) {
+func (a *actor) chooseReadQueue(isBulk bool, flow *batch.Flow) (*batch.Pool, batch.Route) {
 	if isBulk {
 		return a.table.BulkPool, batch.Route{Class: batch.Background}
 	}
-	return a.table.ReadPool, batch.Route{Class: batch.Continuation, Cause: &a.readFlow}
+	return a.table.ReadPool, batch.Route{Class: batch.Continuation, Cause: flow}
 }
 
 func (a *actor) enterBulkPool() {

@@ -361,7 +361,7 @@ func (l *leader) SendPrepareNotice(storeID uint64, notice *wire.Message) {
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()
-	pool, route := l.chooseReadQueue(l.bulkUntil != 0)
+	pool, route := l.chooseReadQueue(l.bulkUntil != 0, &l.scanFlow)
 	pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 		if err := scan(reader); err != nil {
 			l.table.Fail(err)

@@ -221,7 +221,7 @@ type ignoredLock struct {
 func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) (*wire.Message, error)) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	read.isDone = true
-	pool, route := l.chooseReadQueue(read.isBackground)
+	pool, route := l.chooseReadQueue(read.isBackground, &l.readFlow)
 	pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
 		answer, err := readAnswer(reader)
 		switch l.activeReads.remove(read.to); {

@@ -37,7 +37,15 @@ type Engine interface {
 	SetCopyState(state CopyState) error
 	// TickReads returns how many of its calls in a row some read of the disk has outlasted. One task calls it.
 	TickReads() (stalledTickCount int)
+	// SetDiskWaitObserver replaces the observer of the reads that find their bytes in no cache.
+	SetDiskWaitObserver(observer DiskWaitObserver)
 	Close() error
+}
+
+// DiskWaitObserver is called by the reading task, before and after it waits. It must neither block nor call the engine.
+type DiskWaitObserver interface {
+	BeginDiskWait()
+	EndDiskWait()
 }
 
 // CopyState is what a copy has learned about the other stores, and cannot learn again once one has discarded its data.

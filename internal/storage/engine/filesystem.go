@@ -80,7 +80,7 @@ func (f *fatalFile) Read(buffer []byte) (int, error) {
 
 func (f *fatalFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.reads.beginRead().Add(-1)
-	byteCount, err := f.File.ReadAt(buffer, offset)
+	byteCount, err := f.reads.readAt(f.File, buffer, offset)
 	if byteCount < len(buffer) && errors.Is(err, io.EOF) { // Pebble reads only within the size that it has recorded
 		f.logger.Fatalf("%s is corrupt: it ends before offset %d", f.path, offset+int64(len(buffer)))
 	}

@@ -43,7 +43,7 @@ type PebbleOptions struct {
 	// Registerer, if not nil, gets the sizes of the database and of each of MeasuredSpans.
 	Registerer    prometheus.Registerer
 	MeasuredSpans map[string]kv.Span
-	// FileSystem replaces the operating system's, for tests of disk failures.
+	// FileSystem replaces the operating system's, for tests of disk failures. Each of its reads counts as a wait for the disk.
 	FileSystem vfs.FS
 }
 
@@ -68,6 +68,7 @@ func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 
 func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error) {
 	logger := pebbleLogger{cmp.Or(options.Logger, slog.Default()).With("directory", directory)}
+	e.hasPageCache = options.FileSystem == nil
 	fileSystem := fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger, &e.readMonitor}
 	e.inventory = &inventory{fileSystem: fileSystem, directory: directory}
 	e.options = buildPebbleOptions(inventoryFileSystem{fileSystem, e.inventory, logger}, logger, cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes))
@@ -124,7 +125,7 @@ func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes 
 		L0StopWritesThreshold: 200,
 		// Reclaims the space of removed replicas on a node without writes.
 		FlushDelayDeleteRange:   time.Minute,
-		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newTimestampCollector},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newTimestampCollector, newRequestTimeCollector},
 		MaxOpenFiles:            10_000,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return 1, max(1, runtime.GOMAXPROCS(0)/2)
@@ -229,6 +230,10 @@ type pebbleReader struct {
 func (r pebbleReader) Close() error { return r.reader.Close() }
 
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	times := getRequestTimes(key)
+	if !times.IsEmpty() {
+		return r.getRequest(key, times)
+	}
 	value, closer, err := r.reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil

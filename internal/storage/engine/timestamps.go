@@ -19,28 +19,37 @@ type TimestampFilter interface {
 // timestampPropertyName is stored in tables. Tables without the property are read in full.
 const timestampPropertyName = "readset.timestamps"
 
-// timestampMapper maps a version, and a deletion of that version, to its timestamp.
-type timestampMapper struct{}
+// pointMapper maps a key, and a deletion of that key, to an interval.
+type pointMapper func(key []byte) sstable.BlockInterval
 
-func (timestampMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	const timestampBytes = 8
-	if length := len(key.UserKey); length > timestampBytes && key.UserKey[0] == 'd' {
-		timestamp := ^binary.BigEndian.Uint64(key.UserKey[length-timestampBytes:])
-		return sstable.BlockInterval{Lower: timestamp, Upper: timestamp + 1}, nil
-	}
+func (m pointMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	return m(key.UserKey), nil
+}
+
+func (pointMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
 	return sstable.BlockInterval{}, nil
 }
 
-func (timestampMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
-	return sstable.BlockInterval{}, nil
+func newIntervalFilters(propertyName string, interval sstable.BlockInterval) []pebble.BlockPropertyFilter {
+	return []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(propertyName, interval.Lower, interval.Upper, nil)}
+}
+
+// getTimestamps returns the interval of the timestamp of a version, which is empty for any other key.
+func getTimestamps(key []byte) sstable.BlockInterval {
+	const timestampBytes = 8
+	if length := len(key); length > timestampBytes && key[0] == 'd' {
+		timestamp := ^binary.BigEndian.Uint64(key[length-timestampBytes:])
+		return sstable.BlockInterval{Lower: timestamp, Upper: timestamp + 1}
+	}
+	return sstable.BlockInterval{}
 }
 
 func newTimestampCollector() pebble.BlockPropertyCollector {
-	return sstable.NewBlockIntervalCollector(timestampPropertyName, timestampMapper{}, nil)
+	return sstable.NewBlockIntervalCollector(timestampPropertyName, pointMapper(getTimestamps), nil)
 }
 
 // RestrictTimestamps implements TimestampFilter.
 func (r pebbleReader) RestrictTimestamps(from, to kv.Timestamp) Reader {
-	r.filters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(timestampPropertyName, from+1, to+1, nil)}
+	r.filters = newIntervalFilters(timestampPropertyName, sstable.BlockInterval{Lower: from + 1, Upper: to + 1})
 	return r
 }

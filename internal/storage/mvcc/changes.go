@@ -13,8 +13,13 @@ func restrictToChanges(reader engine.Reader, timestamp kv.Timestamp, ranges []kv
 	for _, readRange := range ranges {
 		from = min(from, readRange.ChangesAfter)
 	}
+	return restrictTimestamps(reader, from, timestamp)
+}
+
+// restrictTimestamps returns a reader that may omit the versions outside (from, to], and so need not read their blocks.
+func restrictTimestamps(reader engine.Reader, from, to kv.Timestamp) engine.Reader {
 	if filter, canFilter := reader.(engine.TimestampFilter); canFilter && from != 0 {
-		return filter.RestrictTimestamps(from, timestamp)
+		return filter.RestrictTimestamps(from, to)
 	}
 	return reader
 }

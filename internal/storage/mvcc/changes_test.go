@@ -79,3 +79,40 @@ func TestReadOfChangesSkipsTheBlocksOfOtherTimestamps(t *testing.T) {
 	found, _ = readChanges(t, e, 9, 10, 1<<20)
 	require.Len(t, found, keyCount-1)
 }
+
+// The search skips tables by their timestamps. Deletions of versions reach tables too, since each added table overlaps them.
+func TestHasVersionAfterIsExactAcrossTables(t *testing.T) {
+	const keyCount, roundCount = 40, 20
+	random, e := rand.New(rand.NewPCG(1, 0)), openPebble(t)
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "%02d", index) }
+	timestamps := make([][]kv.Timestamp, keyCount)
+	for timestamp := kv.Timestamp(1); timestamp <= roundCount; timestamp++ {
+		batch := e.NewBatch()
+		for index, stored := range timestamps {
+			if last := len(stored) - 1; last >= 0 && random.IntN(6) == 0 {
+				batch.Delete(GetEngineKey(getKey(index), stored[last]))
+				timestamps[index] = stored[:last]
+			}
+		}
+		require.NoError(t, batch.Commit())
+		require.NoError(t, e.AddTable(func(yield func(key, value []byte) bool) {
+			for index := range keyCount {
+				if random.IntN(4) == 0 {
+					timestamps[index] = append(timestamps[index], timestamp)
+					yield(GetEngineKey(getKey(index), timestamp), bytes.Repeat([]byte{'v'}, 3000*random.IntN(2)))
+				}
+			}
+		}))
+		for range 200 {
+			first, length, after := random.IntN(keyCount-3), random.IntN(4), random.Uint64N(timestamp+1)
+			span := kv.Span{Start: getKey(first)}
+			if length > 0 {
+				span.End = getKey(first + length)
+			}
+			isFound, err := HasVersionAfter(e, []kv.Span{span}, after)
+			require.NoError(t, err)
+			newest := slices.Max(append(slices.Concat(timestamps[first:first+max(length, 1)]...), 0))
+			require.Equal(t, newest > after, isFound, "span %v, timestamp %d", span, after)
+		}
+	}
+}

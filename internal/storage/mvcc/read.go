@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
@@ -145,7 +146,7 @@ func HasVersionAfter(reader engine.Reader, spans []kv.Span, timestamp kv.Timesta
 		return false, nil
 	}
 	isFound := false
-	err := runWithCursor(reader, func(c *cursor) {
+	err := runWithCursor(restrictTimestamps(reader, timestamp, math.MaxUint64-1), func(c *cursor) {
 		for _, span := range spans {
 			for c.seekFirst(span); c.enterKey(); c.skipKey() {
 				if isFound = c.timestamp > timestamp; isFound {

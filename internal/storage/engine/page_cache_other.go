@@ -1,0 +1,7 @@
+//go:build !linux
+
+package engine
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+func readPageCache(vfs.File, []byte, int64) (isFilled, needsDisk bool) { return false, false }
