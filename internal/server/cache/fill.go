@@ -181,8 +181,8 @@ func (d *draft) addWrites(writes []*loggedWrite) bool {
 }
 
 // fetchRange reads the leading part of a range from storage, and caches it if isShared. It returns
-// a nil entry if it failed the snapshot, or waited for another run's read instead.
-func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.Span, entry) {
+// a nil entry if it failed the snapshot, or waited for another run's read instead. The run needs no key from gapStart on, unless that is nil.
+func (s *Snapshot) fetchRange(request kv.ReadRange, gapStart []byte, isShared, canWait bool) (kv.Span, entry) {
 	c, own := s.cache, &flight{timestamp: s.options.At.Timestamp}
 	if isShared {
 		name := forwardFlight + string(request.Span.Start)
@@ -214,7 +214,7 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 		defer c.mutex.Unlock()
 		if e != nil {
 			c.draft.loadEntry(e)
-			c.installRange(covered, s.level)
+			c.installRange(c.trimGaps(covered, gapStart), s.level)
 		}
 		c.finishFlight(own)
 	}

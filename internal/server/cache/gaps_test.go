@@ -69,3 +69,53 @@ func TestScansThatFindRowsReadNoGaps(t *testing.T) {
 		require.Equal(t, 20, store.GetReadCount())
 	})
 }
+
+// Each miss caches a range of its own, and misses are far more frequent than reads of gaps.
+func TestFrequentScansOfALargeSparseIndexSoonNeedNoStorageRead(t *testing.T) {
+	const ownerCount, stride, scanInterval, scanCount = 99_000, 10, 15 * time.Millisecond, 1000
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		at, random := writeOwnedRows(store, 0, ownerCount, stride), rand.New(rand.NewPCG(1, 1))
+		countReads := func() int {
+			previousCount := store.GetReadCount()
+			for range scanCount {
+				owner := random.IntN(ownerCount)
+				require.Equal(t, owner%stride == 0, countOwnedRows(t, c, at, owner) == 1, "owner %d", owner)
+				time.Sleep(scanInterval)
+			}
+			return store.GetReadCount() - previousCount
+		}
+		countReads()
+		require.Less(t, countReads(), scanCount/8)
+	})
+}
+
+func TestReadOfGapsCachesTheKeysBeforeALaterWrite(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		before := writeOwnedRows(store, 0, 100, 10)
+		after := writeOwnedRows(store, 55, 56, 1)
+		for owner := 1; owner <= 2; owner++ { // the second miss reads gaps
+			require.Zero(t, countOwnedRows(t, c, before, owner))
+		}
+		for owner := 2; owner < 55; owner++ {
+			require.Equal(t, owner%10 == 0, countOwnedRows(t, c, after, owner) == 1, "owner %d", owner)
+		}
+		require.Equal(t, 2, store.GetReadCount())
+		require.Equal(t, []int{0, 1}, []int{countOwnedRows(t, c, before, 55), countOwnedRows(t, c, after, 55)})
+	})
+}
+
+func TestReadOfGapsEndsAtTheRangeOfAQuery(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		at, queried := writeOwnedRows(store, 0, 100, 10), kv.Span{Start: formatOwnerPrefix(50), End: formatOwnerPrefix(51)}
+		query := c.NewSnapshot()
+		query.Begin(Options{At: at, Timeout: time.Second, IsQuery: true})
+		require.NoError(t, query.Scan(queried, false, 0, func(_, _ []byte) bool { return true }))
+		query.End()
+		expected := c.segments.findContaining(queried.Start)
+		for owner := 1; owner < 50; owner++ {
+			countOwnedRows(t, c, at, owner)
+		}
+		require.Equal(t, 3, store.GetReadCount())
+		require.Same(t, expected, c.segments.findContaining(queried.Start))
+	})
+}

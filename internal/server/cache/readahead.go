@@ -51,7 +51,7 @@ func (s *Snapshot) findAhead(key []byte) ([]byte, bool) {
 			return nil, false
 		}
 		request := kv.ReadRange{Span: cloneSpan(kv.Span{Start: key, End: kv.MaxKey}), Limit: pairCount}
-		if ahead.span, ahead.content = s.fetchRange(request, true, false); ahead.content == nil {
+		if ahead.span, ahead.content = s.fetchRange(request, nil, true, false); ahead.content == nil {
 			return nil, true // the snapshot has failed
 		}
 	}

@@ -77,19 +77,19 @@ func (n *node) findLast(key []byte, isInclusive bool) *segment {
 	return nil
 }
 
-// findFirstStart returns the lowest start of a segment that is at or above key, or nil.
-func (n *node) findFirstStart(key []byte) (start []byte) {
+// findFirst returns the first segment that starts at or above key, or nil.
+func (n *node) findFirst(key []byte) (first *segment) {
 	for n != nil {
 		count := n.countBelow(key, false)
 		if count < int(n.count) {
-			start = n.firsts[count].span.Start
+			first = n.firsts[count]
 		}
 		if count == 0 || n.children == nil {
 			break
 		}
 		n = n.children[count-1].Load()
 	}
-	return start
+	return first
 }
 
 // replaceItems returns a copy of the node in which replacements stand for the items [start, end), or its two halves, or nothing, as
