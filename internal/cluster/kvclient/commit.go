@@ -239,7 +239,7 @@ func (a *attempt) decideOutcome() (result kv.CommitResult, isDecided bool, err e
 			a.sendResolves(0)
 			return kv.CommitResult{Duplicates: appendCommittedRequests(nil, state.Duplicates)}, true, nil
 		case state.GetState() == wire.TransactionState_ABORTED && err == nil:
-			err = fmt.Errorf("%w: region %d aborted it during recovery", kv.ErrConflict, member.leader.Region.Id)
+			err = fmt.Errorf("%w: region %d aborted it during recovery, or after a conflict in another region", kv.ErrConflict, member.leader.Region.Id)
 		// An expired request is never refused finally, since kv.ErrRequestExpired leaves its outcome open.
 		case failure.GetIsFinal() && !isTransient(failure), a.commitsAlone() && failure.GetCode() == wire.Failure_REQUEST_EXPIRED:
 			err = convertFailure(failure)

@@ -20,6 +20,17 @@ func (m *Manager) sendPrepareNotices(t *transaction) {
 	}
 }
 
+// sendAbortNotices follows a final refusal of t, and sends the Resolve that its coordinator will send. Contenders for keys in several
+// regions often lock them in different orders, and the oldest then waits until the others have released theirs.
+func (m *Manager) sendAbortNotices(t *transaction) {
+	for _, participant := range t.request.Participants {
+		if participant.NeedsNotices && participant.RegionId != m.State.Region.Id {
+			resolve := &wire.Resolve{RegionId: participant.RegionId, Id: t.request.Id}
+			m.Leader.SendPrepareNotice(participant.StoreId, &wire.Message{Body: &wire.Message_Resolve{Resolve: resolve}})
+		}
+	}
+}
+
 // recordPrepare notes that regionID has prepared t at timestamp.
 func (t *transaction) recordPrepare(regionID uint64, timestamp kv.Timestamp) {
 	if t.prepareTimestamps == nil {

@@ -41,3 +41,31 @@ func TestNoticesCommitWithoutTheCoordinator(t *testing.T) {
 		})
 	}
 }
+
+func TestOlderContenderGetsItsLocksWithoutTheCoordinatorOfTheYounger(t *testing.T) {
+	left, right := newLeftLeader(t), newLeader(t, rightRegionID, 1, nil)
+	inRightRegion := func(prepare *wire.Prepare) { prepare.RegionId = rightRegionID }
+	olderLeft, olderRight := newPrepare(1, withWrites("b"), withNotices), newPrepare(1, withWrites("n"), withNotices, inRightRegion)
+	youngerLeft, youngerRight := newPrepare(2, withWrites("b"), withNotices), newPrepare(2, withWrites("n"), withNotices, inRightRegion)
+	left.send(olderLeft, youngerLeft)
+	right.send(youngerRight, olderRight)
+	left.requireFailure(youngerLeft, wire.Failure_CONFLICT, true)
+	require.Nil(t, right.findGrantRequest(olderRight))
+
+	require.Len(t, left.replies, 1)
+	notice := left.replies[0].GetResolve()
+	require.EqualValues(t, rightRegionID, notice.GetRegionId())
+	right.ReceiveResolve(notice)
+	right.resumeAllWaiters()
+	right.requireState(youngerRight, wire.TransactionState_ABORTED, 0)
+	require.NotNil(t, right.findGrantRequest(olderRight))
+	require.Empty(t, right.replies)
+}
+
+func TestRefusalWithoutAConflictSendsNoNotice(t *testing.T) {
+	l, prepare := newLeftLeader(t), newPrepare(1, withWrites("b"), withNotices)
+	l.hasQuorum = false
+	l.send(prepare)
+	l.requireFailure(prepare, wire.Failure_NOT_LEADER, true)
+	require.Empty(t, l.replies)
+}

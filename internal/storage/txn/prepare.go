@@ -435,6 +435,10 @@ func (m *Manager) refuse(t *transaction, failure *wire.Failure) {
 		}
 		failure.IsFinal = !t.commitsAlone() || !slices.ContainsFunc(t.request.Records, isLost)
 		m.Metrics.RefusalCount.WithLabelValues(failure.Code.String()).Inc()
+		// After another failure, the coordinator needs that failure and not the ABORTED of a participant with a notice.
+		if failure.IsFinal && failure.Code == wire.Failure_CONFLICT {
+			m.sendAbortNotices(t)
+		}
 	}
 	m.endWithAnswer(t, failure.ToMessage())
 }
