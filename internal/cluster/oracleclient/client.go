@@ -65,8 +65,8 @@ type Client struct {
 	relay        relayChoice
 	relayTimeout time.Duration // see assessRelay
 	windowSize   int           // the number of batches that may be in flight
-	overlapDelay time.Duration // after the last batch, from which the next may exceed windowSize
-	flushTime    time.Duration // of the last batch
+	overlapDelay time.Duration // the mean time between two batches that exceed windowSize
+	overlapTime  time.Duration // from which the next batch may exceed windowSize
 	relayAnswers []relayAnswer
 }
 
@@ -76,6 +76,7 @@ type batch struct {
 	grants              []*pendingGrant
 	forwarded           []forwardedRequest
 	forwardedStampCount int
+	hasSharedGrant      bool   // of a transaction with several participants
 	relayAddress        string // empty once the request has gone to the oracle itself
 	silentRelayAddress  string // of the relay that had not answered at retryTime
 	retryTime           time.Duration
@@ -181,6 +182,7 @@ func (c *Client) RequestGrant(request *wire.GrantRequest, callback func(kv.Stamp
 func (c *Client) addGrant(pending *pendingGrant) {
 	c.grants[newGrantKey(pending.request)] = pending
 	c.next.grants = append(c.next.grants, pending)
+	c.next.hasSharedGrant = c.next.hasSharedGrant || pending.request.GetParticipantCount() > 1
 }
 
 // CancelGrant ends a request, whose callback may be running already.
@@ -207,7 +209,10 @@ func (c *Client) Flush(now time.Duration) {
 	if len(c.next.stampCallbacks)+len(c.next.grants)+len(c.next.forwarded) == 0 || !c.canSendBatch(now) {
 		return
 	}
-	c.flushTime = now
+	if len(c.inFlight) < c.windowSize {
+		c.overlapTime = now
+	}
+	c.overlapTime = max(c.overlapTime, now) + c.overlapDelay
 	count, sent := min(len(c.next.stampCallbacks), MaxBatchCount-c.next.forwardedStampCount), new(c.next)
 	c.next, c.inFlight = batch{stampCallbacks: sent.stampCallbacks[count:]}, append(c.inFlight, sent)
 	sent.stampCallbacks, sent.requestID, sent.sendTime = sent.stampCallbacks[:count:count], c.config.NewRequestID(), now
@@ -217,8 +222,14 @@ func (c *Client) Flush(now time.Duration) {
 	c.sendBatch(sent, false)
 }
 
+// canSendBatch lets a batch with a shared grant leave one overlapDelay early, which delays the batch after it by as much. Such a grant
+// waits for the last request of all participants, and so for nearly a whole overlapDelay.
 func (c *Client) canSendBatch(now time.Duration) bool {
-	return len(c.inFlight) < c.windowSize || c.info != nil && len(c.inFlight) < maxInFlightCount && now-c.flushTime >= c.overlapDelay
+	earliestTime := c.overlapTime
+	if c.next.hasSharedGrant {
+		earliestTime -= c.overlapDelay
+	}
+	return len(c.inFlight) < c.windowSize || c.info != nil && len(c.inFlight) < maxInFlightCount && now >= earliestTime
 }
 
 // Tick repeats what may have been lost. Call it every few tens of milliseconds, before Flush.

@@ -237,6 +237,23 @@ func TestRequestsOverlapASlowRequestAtABoundedRate(t *testing.T) {
 	}
 }
 
+func TestSharedGrantLeavesEarlyAndDelaysTheNextRequest(t *testing.T) {
+	c := newTestClient("", clusterBatchCount)
+	requestGrant := func(participantCount uint32, now time.Duration) (requestCount int) {
+		c.RequestGrant(&wire.GrantRequest{Id: &wire.TransactionID{Nonce: uint64(len(c.grants))}, ParticipantCount: participantCount}, c.record)
+		c.Flush(now)
+		return len(c.toLeader)
+	}
+	require.Equal(t, 1, requestGrant(1, 0))
+	require.Equal(t, 1, requestGrant(1, 0))
+	require.Equal(t, 2, requestGrant(2, 0))
+	require.Equal(t, 2, requestGrant(2, minOverlapDelay-1), "only one request may be early")
+	require.Equal(t, 3, requestGrant(1, minOverlapDelay))
+	require.Equal(t, 3, requestGrant(1, 3*minOverlapDelay-1))
+	require.Equal(t, 4, requestGrant(1, 3*minOverlapDelay))
+	require.Equal(t, maxInFlightCount, requestGrant(2, time.Hour))
+}
+
 func TestFenceServesOnlyReadsAtOrBelowItsStamp(t *testing.T) {
 	clock := &Clock{}
 	require.EqualValues(t, 50, clock.GetRequiredConfirmation(50))
