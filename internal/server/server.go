@@ -175,10 +175,11 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		MayReadIndex:        typescript.MayReadIndex,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
+	clientMemory := budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes))
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger, PatchCheckInterval: config.PatchCheckInterval, InitialPatchCheckCount: config.InitialPatchCheckCount,
-		Monitor: monitor, SubqueryTableBytes: subqueryTableBytes,
+		Monitor: monitor, SubqueryTableBytes: subqueryTableBytes, GetFreeBytes: clientMemory.GetFreeBytes,
 	})
 	executor := mutation.NewExecutor(transactor, s.catalog, s.pool)
 	executor.Monitor = monitor
@@ -207,7 +208,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
 		Proxies:           proxies,
-		Memory:            budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes)),
+		Memory:            clientMemory,
 		CheckReadiness:    s.checkReadiness,
 		MeasureDelays:     s.measureDelays,
 		GetView:           s.member.GetView,

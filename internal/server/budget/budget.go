@@ -79,6 +79,9 @@ func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
 // GetUsedBytes returns the sum of all charges.
 func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
 
+// GetFreeBytes returns the part of the limit that is not charged.
+func (b *Budget) GetFreeBytes() int { return b.GetLimitBytes() - b.GetUsedBytes() }
+
 // CountCallers returns the number of callers that hold memory, as each with an open connection does.
 func (b *Budget) CountCallers() int {
 	b.mutex.Lock()

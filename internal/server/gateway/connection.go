@@ -361,14 +361,24 @@ func (c *connection) removeSubscription(s *subscription) schedulerHandle {
 	return handle
 }
 
-func (c *connection) closeSubscriptions() {
-	var handles []schedulerHandle
+func (c *connection) closeSubscriptions() { closeHandles(c.removeSubscriptions()...) }
+
+// detachSubscriptions is closeSubscriptions for a socket that has ended without a close frame. Its client resumes on this server.
+func (c *connection) detachSubscriptions() {
+	for _, handle := range c.removeSubscriptions() {
+		if handle != nil {
+			handle.Detach()
+		}
+	}
+}
+
+func (c *connection) removeSubscriptions() (handles []schedulerHandle) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, s := range c.subscriptions {
 		handles = append(handles, c.removeSubscription(s))
 	}
-	c.mutex.Unlock()
-	closeHandles(handles...)
+	return handles
 }
 
 func (c *connection) advance(id, label uint64) {

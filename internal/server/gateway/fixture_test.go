@@ -159,7 +159,10 @@ func startServerOn(t testing.TB, store kv.Store, listener net.Listener, adjust f
 	ranges := cache.New(cache.Config{Host: system, Store: store, Registerer: registry, Logger: logger})
 	waitUntil(t, ranges.IsReady) // a subscription that precedes the start of the feed runs again, and gets an extra label
 	pool := batch.NewPool(system, runtime.GOMAXPROCS(0), store.Flush)
-	queries := scheduler.New(scheduler.Config{Host: system, Store: store, Cache: ranges, Catalog: &catalog, Pool: pool, Registerer: registry, Logger: logger})
+	memory := budget.New(1 << 30)
+	queries := scheduler.New(scheduler.Config{
+		Host: system, Store: store, Cache: ranges, Catalog: &catalog, Pool: pool, GetFreeBytes: memory.GetFreeBytes, Registerer: registry, Logger: logger,
+	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: ranges, Registerer: registry})
 	authenticator, err := auth.New(t.Context(), auth.Config{AdminToken: testAdminToken, JWTSecret: testJWTSecret}, logger)
 	require.NoError(t, err)
@@ -170,7 +173,7 @@ func startServerOn(t testing.TB, store kv.Store, listener net.Listener, adjust f
 	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, s}, pool)
 	s.Gateway = New(Config{
 		Host: system, Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
-		Memory:         budget.New(1 << 30),
+		Memory:         memory,
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
 	s.timeouts.Tick, s.timeouts.Identity, s.timeouts.Unsent = 10*time.Millisecond, testTimeout, time.Hour

@@ -80,6 +80,9 @@ func (c *connection) RunJob(w *batch.Worker) {
 		}
 		c.markClosing("closed") // a peer that left without a close frame gets none
 		c.flushAndUnlock()
+		if !errors.Is(err, protocol.ErrClosedByPeer) {
+			c.detachSubscriptions()
+		}
 		c.release(false) // eventCount stays above 0, so the job never runs again
 		return
 	}

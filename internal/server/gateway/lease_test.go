@@ -24,6 +24,7 @@ type heldHandle struct {
 
 func (h *heldHandle) Advance() { h.advanceCount++ }
 func (*heldHandle) Close()     {}
+func (*heldHandle) Detach()    {}
 
 func (h *heldHandle) GetCompleteTime(progress *scheduler.Progress) time.Duration {
 	return min(h.heldTime, progress.Time)

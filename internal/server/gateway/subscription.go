@@ -60,6 +60,7 @@ type schedulerHandle interface {
 	Advance()
 	GetCompleteTime(*scheduler.Progress) time.Duration
 	Close()
+	Detach()
 }
 
 // binding attaches a subscription to the scheduler under one identity. A delivery counts only

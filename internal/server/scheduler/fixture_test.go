@@ -106,12 +106,13 @@ func (s *laggingStore) mixFrontiers(delayed, prompt kv.Frontier) kv.Frontier {
 // fixture is a scheduler on an in-memory store and a virtual clock. Its program has the queries
 // "get" and "list", whose argument is a JSON string.
 type fixture struct {
-	t        *testing.T
-	store    *laggingStore
-	catalog  functiontest.Catalog
-	program  functiontest.Program
-	registry *prometheus.Registry
-	flows    map[string]*batch.Flow // by subject
+	t         *testing.T
+	store     *laggingStore
+	catalog   functiontest.Catalog
+	program   functiontest.Program
+	registry  *prometheus.Registry
+	flows     map[string]*batch.Flow // by subject
+	freeBytes atomic.Int64           // of Config.GetFreeBytes
 	*Scheduler
 }
 
@@ -124,7 +125,11 @@ func runFixtureOn(t *testing.T, processorCount int, test func(t *testing.T, f *f
 		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
 		f.catalog.SetProgram(0, f.program)
 		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
-		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, processorCount, f.store.Flush), Registerer: f.registry})
+		f.freeBytes.Store(1 << 30)
+		f.Scheduler = New(Config{
+			Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, processorCount, f.store.Flush), Registerer: f.registry,
+			GetFreeBytes: func() int { return int(f.freeBytes.Load()) },
+		})
 		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
 		defer c.Close()

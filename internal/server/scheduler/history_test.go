@@ -62,10 +62,10 @@ var historyQueries = map[string]func(*function.Call) (function.Outcome, error){"
 // client is a subscription, or a group if it has several requests.
 type client struct {
 	*recorder
-	requests  []Request
-	close     func()
-	isClosed  bool
-	startedAt kv.Timestamp
+	requests      []Request
+	close, detach func()
+	isClosed      bool
+	startedAt     kv.Timestamp
 }
 
 func (c *client) computeEvent(f *fixture, label kv.Timestamp) string {
@@ -93,17 +93,22 @@ func startClient(f *fixture, random *rand.Rand) *client {
 	if len(c.requests) == 1 {
 		subscription, err := f.Subscribe(c.requests[0], c.recorder)
 		require.NoError(f.t, err)
-		c.close = subscription.Close
+		c.close, c.detach = subscription.Close, subscription.Detach
 	} else {
 		group, err := f.SubscribeGroup(c.requests, c.recorder)
 		require.NoError(f.t, err)
-		c.close = group.Close
+		c.close, c.detach = group.Close, group.Detach
 	}
 	return c
 }
 
 // Every result of a random history is exact at its label, and no commit is missed at its end.
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { checkRandomHistories(t, false) }
+
+func TestRandomHistoriesWithDetachedQueries(t *testing.T) { checkRandomHistories(t, true) }
+
+// checkRandomHistories with losesSockets detaches up to eight of the newest clients at a time, so that most queries have no members.
+func checkRandomHistories(t *testing.T, losesSockets bool) {
 	for seed := range uint64(30) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			for name, body := range historyQueries {
@@ -123,6 +128,11 @@ func TestRandomHistories(t *testing.T) {
 					f.commit(fmt.Sprint("k", random.IntN(8)), value)
 				case action < 52:
 					clients = append(clients, startClient(f, random))
+				case action < 60 && losesSockets:
+					for _, lost := range clients[max(0, len(clients)-random.IntN(9)):] {
+						lost.detach()
+						lost.isClosed = true
+					}
 				case action < 60 && len(clients) > 0:
 					closed := clients[random.IntN(len(clients))]
 					closed.close()

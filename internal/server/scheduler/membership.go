@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"container/list"
 	"slices"
 
 	"github.com/readset/readset/internal/base/batch"
@@ -22,6 +23,9 @@ type membership struct {
 	caller      *Subscription     // a member, or nil until one is chosen
 	identity    function.Identity // of caller
 	waiting     []*Subscription   // members that need a label even if the result does not change
+
+	// detachedEntry is in Scheduler.detached while the query has no members, and otherwise nil.
+	detachedEntry *list.Element
 
 	// needsBroadcast means that members were told of staleness or an error, which a label ends.
 	needsBroadcast bool
@@ -113,6 +117,9 @@ func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, class b
 	u.hold.minLabel = max(stamp.Timestamp, q.current.label.Timestamp+1)
 	u.holdProgress(s.GetProgress(), u.startTime)
 	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
+	if q.detachedEntry != nil {
+		s.attachQuery(q, stamp)
+	}
 	if q.state == queued && class.IsNewWork() { // a new subscriber waits neither for a herd nor for the backlog of another caller
 		s.pool.AddTo(batch.Route{Class: class, Cause: &q.profile.flow, Caller: u.request.Flow}, q)
 	}
@@ -134,8 +141,12 @@ func (s *Scheduler) removeMember(u *Subscription) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	u.query = nil
-	if s.resizeQuery(q, q.memberCount-1, q.intervalCount); q.memberCount == 0 {
-		s.removeQuery(q)
+	s.resizeQuery(q, q.memberCount-1, q.intervalCount)
+	if q.memberCount == 0 {
+		isKept := u.isDetached.Load() && s.detachQuery(q)
+		if !isKept {
+			s.removeQuery(q)
+		}
 	} else if len(q.members) > 2*q.memberCount {
 		q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)
 	}

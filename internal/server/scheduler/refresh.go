@@ -146,7 +146,7 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.state != queued || q.isRemoved.Load() {
+	if q.state != queued || q.isRemoved.Load() || q.detachedEntry != nil {
 		return refresh{}, false
 	}
 	q.prefetchInputs()

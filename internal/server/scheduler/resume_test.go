@@ -145,17 +145,3 @@ func TestKnownIssueMassResumeMissesItsDeadline(t *testing.T) {
 	require.NoError(t, checkResumeDeadline(t, 9000))
 	knownissue.ExpectFailure(t, checkResumeDeadline(t, 12_000))
 }
-
-// After a reset of all sockets, a server thus removes, runs and registers every query again. See journal/overload.md.
-func TestKnownIssueResumeOnTheSameServerRunsItsQueryAgain(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.subscribe(newRequest("get", "a")).Close()
-		sleepFor(50 * time.Millisecond)
-		f.subscribe(newResumedRequest("get", "a")).requireEvents("")
-		var violation error
-		if runCount := f.program["get"].RunCount.Load(); runCount > 1 {
-			violation = fmt.Errorf("the query ran %d times without a change of its data", runCount)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}

@@ -51,6 +51,9 @@ type Config struct {
 	// 0 selects MaxSubqueryTableBytes.
 	SubqueryTableBytes int
 	Monitor            *runlog.Monitor // may be nil
+	// GetFreeBytes returns the memory for clients that none of them uses, which bounds the detached queries. If it is nil, no query
+	// outlives its members.
+	GetFreeBytes func() int
 }
 
 // Scheduler is safe for concurrent use.
@@ -113,6 +116,7 @@ type Scheduler struct {
 	barrierRuns               map[barrierRunKey]*barrierRun
 	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
 	recentWrites              writeSamples
+	detached                  detachedQueries
 
 	parkMutex sync.Mutex
 	parked    []*query // waiting for a frontier, and checked on every feed update
@@ -140,6 +144,7 @@ func New(config Config) *Scheduler {
 	s.subqueries.initialize(sharedBytes - sharedBytes/4)
 	s.closed = batch.NewMailbox(s.pool, s.removeClosed)
 	s.closed.Route = batch.Route{Class: batch.Continuation}
+	s.detached.getLimitBytes = config.GetFreeBytes
 	s.isStalled = s.cache.IsStalled
 	s.timers.tree = newValidityTree()
 	s.lastProbe.Store(&timestampSample{time: s.startTime})

@@ -93,14 +93,15 @@ type labeledResult struct {
 
 // Subscription is one subscriber's membership in a query.
 type Subscription struct {
-	scheduler *Scheduler
-	request   Request
-	sink      Sink         // nil for a member of a group
-	member    *groupMember // nil otherwise
-	status    StatusSink
-	startTime time.Duration
-	isClosed  atomic.Bool
-	hold      progressHold
+	scheduler  *Scheduler
+	request    Request
+	sink       Sink         // nil for a member of a group
+	member     *groupMember // nil otherwise
+	status     StatusSink
+	startTime  time.Duration
+	isClosed   atomic.Bool
+	isDetached atomic.Bool // set before isClosed
+	hold       progressHold
 
 	// query is nil before admission, and from shortly after Close. A change holds both Scheduler.mutex and the
 	// query's mutex, which guards the next two fields.
