@@ -83,13 +83,9 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, failure, false)
 		return
 	}
-	stream, buffered, _, err := ws.HTTPUpgrader{Timeout: g.timeouts.Write}.Upgrade(request, writer)
-	// A client may send nothing before the handshake's response, so the buffer can be dropped.
-	if err != nil || buffered.Reader.Buffered() > 0 {
+	stream := g.upgradeRequest(writer, request)
+	if stream == nil {
 		g.limits.release(&c.account, usage{resourceConnections: 1})
-		if stream != nil {
-			_ = stream.Close()
-		}
 		return
 	}
 	c.memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))

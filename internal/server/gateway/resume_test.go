@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"net"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gobwas/ws"
@@ -36,4 +39,40 @@ func TestQueryOutlivesOnlyASocketWithoutACloseFrame(t *testing.T) {
 		waitUntil(t, func() bool { return !hasQuery("closed") }) // subscriptions leave their queries in order
 		isKept = hasQuery("lost")
 	}
+}
+
+// countingListener counts the writes to its connections before they are detached.
+type countingListener struct {
+	net.Listener
+	writeCount atomic.Int64
+}
+
+type countingConn struct {
+	*net.TCPConn
+	writeCount *atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{conn.(*net.TCPConn), &l.writeCount}, nil
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.TCPConn.Write(data)
+}
+
+func TestHandshakeResponseSharesTheWriteOfHello(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	counting := &countingListener{Listener: listener}
+	s := startServerOn(t, newStore(), counting, func(*testServer) {})
+	s.dial()
+	require.Zero(t, counting.writeCount.Load())
+
+	refusal := s.sendHTTP(http.MethodGet, protocol.SyncPath, "", "Upgrade", "websocket", "Connection", "Upgrade", "Sec-WebSocket-Version", "13", "Sec-WebSocket-Key", "short")
+	require.Equal(t, http.StatusBadRequest, refusal.status)
 }

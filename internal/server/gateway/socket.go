@@ -29,6 +29,9 @@ type socket struct {
 	net.Conn
 	isDetached bool // set before the socket is shared
 	header     headerState
+	// While isUpgrading, Write appends to upgradeResponse, which then precedes the first write of the detached socket.
+	isUpgrading     bool
+	upgradeResponse []byte
 
 	// idleSockets.mutex guards these.
 	idleElement *list.Element
@@ -125,18 +128,25 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
+	if !s.isDetached && s.isUpgrading {
+		s.upgradeResponse = append(s.upgradeResponse, data...)
+		return len(data), nil
+	}
 	if !s.isDetached {
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rest := data
+	if s.upgradeResponse != nil {
+		rest, s.upgradeResponse = append(s.upgradeResponse, data...), nil
+	}
 	if len(s.backlog) == 0 {
-		count, err := s.send(data)
+		count, err := s.send(rest)
 		if err != nil {
 			return 0, err
 		}
-		rest = data[count:]
+		rest = rest[count:]
 	}
 	s.backlog = append(s.backlog, rest...)
 	return len(data), nil
