@@ -17,6 +17,9 @@ import (
 const (
 	maxAdmissionCount   = 1 << 17
 	admissionRetryDelay = 50 * time.Millisecond
+	// joinChunkSize subscriptions hold Scheduler.mutex for about 400 µs. During a mass resume, the task that joins them waits for a
+	// batch of registrations, and then for a processor, each time that it takes the mutex.
+	joinChunkSize = 256
 	// maxAdmissionDelay exceeds the wait of a mutation, so that overload refuses mutations first.
 	maxAdmissionDelay = batch.MaxWaitTime + time.Second
 )
@@ -113,12 +116,19 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 	if err != nil && (!errors.As(err, &failure) || failure.Code.IsRetryable()) {
 		return err
 	}
-	for _, u := range admissions {
-		if failure != nil {
-			u.closeWithError(failure)
-		} else {
-			s.joinQueryOrEnd(u, program, stamp)
+	for chunk := range slices.Chunk(admissions, joinChunkSize) {
+		joins := make([]validatedJoin, 0, len(chunk))
+		for _, u := range chunk {
+			switch {
+			case failure != nil:
+				u.closeWithError(failure)
+			case len(u.request.Arguments) > maxSmallArgumentBytes:
+				s.queueJoin(u, program, stamp)
+			default:
+				joins = s.appendJoin(joins, u, program, stamp)
+			}
 		}
+		s.joinQueries(joins, stamp)
 	}
 	for _, u := range advances {
 		if u.member != nil {
@@ -147,33 +157,49 @@ func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) 
 	s.stampRequests.signal.Notify()
 }
 
-// joinQuery validates a new subscription and adds it to a query, with stamp as its lowest label.
-func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp kv.Stamp) error {
-	callee, err := function.FindCallable(program, u.request.Function, function.Query, u.request.IsAdmin)
-	if err != nil {
-		return err
-	}
-	arguments, err := callee.CanonicalizeArguments(u.request.Arguments)
-	if err != nil {
-		return err
-	}
-	argumentsKey := getArgumentsKey(arguments)
+// validatedJoin is a new subscription with the invocation of its query, which still lacks the profile.
+type validatedJoin struct {
+	subscription *Subscription
+	called       invocation
+}
+
+// appendJoin validates u, whose lowest label is stamp. It ends an invalid subscription instead.
+func (s *Scheduler) appendJoin(joins []validatedJoin, u *Subscription, program function.Program, stamp kv.Stamp) []validatedJoin {
+	arguments := u.request.Arguments
 	u.request.Arguments = nil
+	if u.isClosed.Load() {
+		return joins
+	}
+	callee, err := function.FindCallable(program, u.request.Function, function.Query, u.request.IsAdmin)
+	if err == nil {
+		arguments, err = callee.CanonicalizeArguments(arguments)
+	}
+	if err != nil {
+		u.closeWithError(function.ToError(err))
+		return joins
+	}
 	u.mutex.Lock()
 	u.lastLabel = stamp.Timestamp - 1
 	u.mutex.Unlock()
 	s.metrics.joinSeconds.Observe((s.host.Now() - u.startTime).Seconds())
+	return append(joins, validatedJoin{u, invocation{nil, arguments, getArgumentsKey(arguments), callee.Version(), u.request.IsAdmin, u.request.MinInterval}})
+}
 
+// joinQueries adds each subscription to a query.
+func (s *Scheduler) joinQueries(joins []validatedJoin, stamp kv.Stamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !u.isClosed.Load() {
-		called := invocation{s.getProfile(u.request.Function), arguments, argumentsKey, callee.Version(), u.request.IsAdmin, u.request.MinInterval}
+	for _, join := range joins {
+		u, called := join.subscription, join.called
+		if u.isClosed.Load() {
+			continue
+		}
+		called.profile = s.getProfile(u.request.Function)
 		if u.member != nil {
 			u.member.invocation = called
 		}
 		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), u.getFirstRunClass())
 	}
-	return nil
 }
 
 func (u *Subscription) getFirstRunClass() batch.Class {
