@@ -174,6 +174,7 @@ type pebbleEngine struct {
 	closers          []func() error // in the order of opening
 	// commitCount counts the committed batches. At least syncedCount of them are durable.
 	commitCount, syncedCount atomic.Uint64
+	prefetchCount            atomic.Int32 // see TryStartPrefetch
 }
 
 func (e *pebbleEngine) Close() error {

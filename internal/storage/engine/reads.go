@@ -6,6 +6,34 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// maxPrefetchCount bounds the disk reads that prefetches add to those of the workers.
+const maxPrefetchCount = 32
+
+// DiskReader is a Reader whose reads may wait for a disk.
+type DiskReader interface {
+	Reader
+	// CountDiskWaits returns how many reads of any task have begun to wait for the disk.
+	CountDiskWaits() uint64
+	// TryStartPrefetch runs prefetch on a new goroutine, unless too many are running. The engine must stay open until it returns.
+	TryStartPrefetch(prefetch func()) (isStarted bool)
+}
+
+// CountDiskWaits implements DiskReader.
+func (e *pebbleEngine) CountDiskWaits() uint64 { return e.diskWaitCount.Load() }
+
+// TryStartPrefetch implements DiskReader.
+func (e *pebbleEngine) TryStartPrefetch(prefetch func()) bool {
+	if e.prefetchCount.Add(1) > maxPrefetchCount {
+		e.prefetchCount.Add(-1)
+		return false
+	}
+	go func() {
+		defer e.prefetchCount.Add(-1)
+		prefetch()
+	}()
+	return true
+}
+
 // readMonitor finds reads of the disk that do not return, at the cost of two atomic additions for each read.
 type readMonitor struct {
 	// A read is counted in the generation in which it began. The next one starts once the previous has no reads left.
@@ -13,8 +41,9 @@ type readMonitor struct {
 	generation atomic.Uint32
 	tickCount  int // since the generation started
 
-	hasPageCache bool // the files are the operating system's
-	observer     atomic.Pointer[DiskWaitObserver]
+	hasPageCache  bool // the files are the operating system's
+	diskWaitCount atomic.Uint64
+	observer      atomic.Pointer[DiskWaitObserver]
 }
 
 // SetDiskWaitObserver implements Engine.
@@ -29,9 +58,16 @@ func (m *readMonitor) readAt(file vfs.File, buffer []byte, offset int64) (int, e
 	if isFilled {
 		return len(buffer), nil
 	}
-	if observer := m.observer.Load(); observer != nil && needsDisk {
+	if !needsDisk {
+		return file.ReadAt(buffer, offset)
+	}
+	m.diskWaitCount.Add(1)
+	if observer := m.observer.Load(); observer != nil {
 		(*observer).BeginDiskWait()
 		defer (*observer).EndDiskWait()
+	}
+	if m.hasPageCache && readDisk(file, buffer, offset) {
+		return len(buffer), nil
 	}
 	return file.ReadAt(buffer, offset)
 }

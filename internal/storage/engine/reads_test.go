@@ -11,13 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadOfASystemFileReturnsItsBytesOrItsEnd(t *testing.T) {
+func openRandomFile(t *testing.T) (vfs.File, []byte) {
 	path, contents := filepath.Join(t.TempDir(), "file"), make([]byte, 1<<20)
 	rand.Read(contents)
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
-	file, err := vfs.Default.Open(path)
+	file, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	require.NoError(t, err)
-	defer file.Close()
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return file, contents
+}
+
+func TestReadOfASystemFileReturnsItsBytesOrItsEnd(t *testing.T) {
+	file, contents := openRandomFile(t)
 	monitor, buffer := &readMonitor{hasPageCache: true}, make([]byte, 10_000)
 	for _, offset := range []int{0, 5000, len(contents) - len(buffer)} {
 		byteCount, err := monitor.readAt(file, buffer, int64(offset))

@@ -25,9 +25,12 @@ func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange
 		return []kv.ReadResult{result}, err
 	}
 	results := make([]kv.ReadResult, 0, len(ranges))
+	later := newPrefetcher(reader, timestamp, ranges)
+	defer later.stop()
 	err := runWithCursor(restrictToChanges(reader, timestamp, ranges), func(c *cursor) {
 		s := scan{cursor: c, timestamp: timestamp, remainingBytes: maxBytes}
-		for _, readRange := range ranges {
+		for index, readRange := range ranges {
+			later.beginRange(index)
 			if results = append(results, s.read(readRange)); s.isExhausted() {
 				return
 			}
