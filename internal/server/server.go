@@ -175,6 +175,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		MayReadIndex:        typescript.MayReadIndex,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
+	s.cache.SetCatalog(s.catalog)
 	clientMemory := budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes))
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,

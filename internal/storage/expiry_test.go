@@ -48,3 +48,19 @@ func TestEveryReplicaRemovesExpiredValuesWithoutAWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestReadReturnsTheValuesThatHaveExpiredAfterATimestamp(t *testing.T) {
+	const prefix = string(rune(kv.TablePrefix))
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		start := c.getStamp().Timestamp
+		for key, expiry := range map[string]kv.Timestamp{"a": start - 1, "b": start, "c": start + 1, "d": 2 * start} {
+			c.writeWithoutRecord(string(kv.AddExpiry([]byte("row"), expiry)), prefix+key)
+		}
+		span := kv.Span{Start: []byte(prefix), End: []byte(prefix + "z")}
+		results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: span, ExpiredAfter: start}, {Span: span}}, timeout)
+		require.NoError(t, err)
+		require.Len(t, results[0].Pairs, 2)
+		require.Equal(t, prefix+"c", string(results[0].Pairs[0].Key))
+		require.Len(t, results[1].Pairs, 1)
+	})
+}

@@ -20,9 +20,9 @@ skip rows that already have the right expiry. A backfill waits for a rewrite, si
 |---|---|
 | Reads also apply the active lifetime | An index entry lacks the row's field, so each value would need two expiries and the release of each |
 | Extend after the check of the rows, but before the activation | A canceled deploy would still leave extended rows |
-| Reads see through the old expiry until the rewrite ends | Storage, the cache, the patcher and exports would all need the schema to hide a value |
+| Reads see through the old expiry until the rewrite ends | Storage, the cache, the patcher and exports would all need the schema to hide a value. [It was added later](row-absent-during-extension.md) |
 
-**Cost.** A row whose old expiry precedes its batch is absent in between. A delete by key therefore writes a tombstone even if it finds no row; a delete of the results of a query misses that row.
+**Cost.** A row whose old expiry preceded its batch was absent in between.
 Old versions stay until the rewrite ends. A longer lifetime needs the cluster version, and one that an earlier release has begun is abandoned. A deploy cannot both remove a lifetime and add an
 aggregate index to that table. The deploy above took 4.5 s on 3 cores, in one run, and kept all samples.
 

@@ -1,6 +1,9 @@
 package kv
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // An expiring value is stored under TablePrefix as expiryMarker, its expiry in 8 big-endian bytes, and its content. It counts as
 // absent at and above its expiry, without a write. No other value under TablePrefix may start with the marker, which is not the
@@ -31,4 +34,12 @@ func SplitExpiry(key, stored []byte) (content []byte, expiry Timestamp) {
 func IsExpired(key, stored []byte, timestamp Timestamp) bool {
 	_, expiry := SplitExpiry(key, stored)
 	return expiry != 0 && expiry <= timestamp
+}
+
+// GetExpiryCutoff returns the timestamp at which a value must not have expired for a read of r at timestamp to return it.
+func (r ReadRange) GetExpiryCutoff(timestamp Timestamp) Timestamp {
+	if r.IncludesExpired {
+		return 0
+	}
+	return min(timestamp, cmp.Or(r.ExpiredAfter, timestamp))
 }

@@ -106,6 +106,8 @@ type ReadRange struct {
 	IgnoresLocks bool
 	// IncludesExpired also returns the values that have expired at the stamp, as far as storage has not yet removed them.
 	IncludesExpired bool
+	// ExpiredAfter, unless 0, is IncludesExpired for the values whose expiry is above it. It requires clusterversion.LifetimeExtensions.
+	ExpiredAfter Timestamp
 	// ChangesAfter, unless 0, asks instead for every version above it and up to the stamp, deletes and expired values included. They
 	// are in key order, and then newest first. It requires a forward range without Limit, and clusterversion.ChangeLog.
 	ChangesAfter Timestamp

@@ -141,7 +141,7 @@ func newReadRange(readRange kv.ReadRange, region *wire.Region) *wire.ReadRange {
 	return &wire.ReadRange{
 		Span:         wire.NewSpan(readRange.Span.Intersect(region.GetSpan())),
 		Reverse:      readRange.Reverse,
-		IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired,
+		IgnoresLocks: readRange.IgnoresLocks, IncludesExpired: readRange.IncludesExpired, ExpiredAfter: readRange.ExpiredAfter,
 		ChangesAfter: readRange.ChangesAfter, ResumeTimestamp: readRange.ResumeTimestamp,
 		PartBytes: uint64(readRange.PartBytes), IsBackground: readRange.IsBackground,
 		Limit: uint32(min(max(readRange.Limit, 0), 1<<30)),

@@ -377,6 +377,7 @@ type ReadRange struct {
 	ResumeTimestamp uint64                 `protobuf:"varint,32,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
 	PartBytes       uint64                 `protobuf:"varint,33,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	IsBackground    bool                   `protobuf:"varint,34,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // that of the first range counts
+	ExpiredAfter    uint64                 `protobuf:"varint,35,opt,name=expired_after,json=expiredAfter,proto3" json:"expired_after,omitempty"` // needs clusterversion.LifetimeExtensions
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -472,6 +473,13 @@ func (x *ReadRange) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *ReadRange) GetExpiredAfter() uint64 {
+	if x != nil {
+		return x.ExpiredAfter
+	}
+	return 0
 }
 
 // Ingest stores pairs of a restore at the timestamp of stamp, without a transaction, an intent or a change in the feed. Answer: Done.
@@ -827,7 +835,7 @@ const file_data_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
-	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xc2\x02\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\xe7\x02\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
@@ -838,7 +846,8 @@ const file_data_proto_rawDesc = "" +
 	"\x10resume_timestamp\x18  \x01(\x04R\x0fresumeTimestamp\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18! \x01(\x04R\tpartBytes\x12#\n" +
-	"\ris_background\x18\" \x01(\bR\fisBackground\"v\n" +
+	"\ris_background\x18\" \x01(\bR\fisBackground\x12#\n" +
+	"\rexpired_after\x18# \x01(\x04R\fexpiredAfter\"v\n" +
 	"\x06Ingest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12)\n" +

@@ -161,6 +161,7 @@ func (m *ReadRange) CloneVT() *ReadRange {
 	r.ResumeTimestamp = m.ResumeTimestamp
 	r.PartBytes = m.PartBytes
 	r.IsBackground = m.IsBackground
+	r.ExpiredAfter = m.ExpiredAfter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -636,6 +637,13 @@ func (m *ReadRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiredAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredAfter))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsBackground {
 		i--
@@ -1156,6 +1164,9 @@ func (m *ReadRange) SizeVT() (n int) {
 	}
 	if m.IsBackground {
 		n += 3
+	}
+	if m.ExpiredAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2210,6 +2221,25 @@ func (m *ReadRange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredAfter", wireType)
+			}
+			m.ExpiredAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,8 +64,9 @@ func (s *Service) serveExport(writer http.ResponseWriter, parameters url.Values)
 			return err
 		}
 	}
+	protectedTimestamp := min(state.timestamp, cmp.Or(current.GetFirstExtensionTime(), state.timestamp))
 	if protector, ok := s.Store.(snapshotProtector); ok {
-		release, err := protector.ProtectSnapshot(state.timestamp, storageTimeout)
+		release, err := protector.ProtectSnapshot(protectedTimestamp, storageTimeout)
 		if err != nil {
 			return err
 		}
@@ -109,6 +110,8 @@ type snapshotReader struct {
 	store     kv.Store
 	at        kv.Stamp
 	timestamp kv.Timestamp // at which rows count as expired; see exportedState
+	// extensionTime is schema.Table.ExtensionTime of the table that is being read.
+	extensionTime kv.Timestamp
 	// isSalvage omits the transactions in doubt instead, so that the rows may be the state at no timestamp.
 	isSalvage    bool
 	ignoresLocks bool
@@ -158,11 +161,11 @@ func SalvageSpans(store kv.Store, at kv.Stamp, spans []kv.Span, visit func(kv.Pa
 
 // readAfterCommits returns a page that lacks no write of a transaction that is known to have committed.
 func (r *snapshotReader) readAfterCommits(span kv.Span) (kv.ReadResult, error) {
-	isRestored := r.timestamp < r.at.Timestamp
+	isRestored, oldestExpiry := r.timestamp < r.at.Timestamp, min(r.timestamp, cmp.Or(r.extensionTime, r.timestamp))
 	for deadline := time.Now().Add(storageTimeout); time.Now().Before(deadline); time.Sleep(resolveDelay) {
-		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks, IncludesExpired: isRestored, IsBackground: true}}, storageTimeout)
-		if err == nil && isRestored { // fails if the region may have removed a row that was live at r.timestamp
-			_, err = r.store.Read(kv.Stamp{Timestamp: r.timestamp}, []kv.ReadRange{{Span: kv.Span{Start: span.Start}}}, storageTimeout)
+		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks, IncludesExpired: isRestored, ExpiredAfter: r.extensionTime, IsBackground: true}}, storageTimeout)
+		if err == nil && (isRestored || r.extensionTime != 0 && !r.isSalvage) { // fails if the region may have removed a row that was live at r.timestamp
+			_, err = r.store.Read(kv.Stamp{Timestamp: oldestExpiry}, []kv.ReadRange{{Span: kv.Span{Start: span.Start}}}, storageTimeout)
 		}
 		if err != nil {
 			return kv.ReadResult{}, err
@@ -243,6 +246,7 @@ func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *sch
 	pages.SetLimit(maxPendingPageCount)
 	isPreviousWritten := make(chan bool, 1)
 	isPreviousWritten <- true
+	reader.extensionTime = exported.ExtensionTime
 	for span := exported.Primary.GetSpan(); span.Start != nil && ctx.Err() == nil; {
 		page, err := reader.readPage(span, func(key []byte) string { return describeRow(exported, key) })
 		if err != nil {
@@ -274,7 +278,11 @@ func encodeRows(exported *schema.Table, rows []kv.Pair, timestamp kv.Timestamp) 
 	}
 	lines = make([]byte, 0, 2*byteCount)
 	for _, row := range rows {
-		if kv.IsExpired(row.Key, row.Value, timestamp) {
+		expiry, err := exported.ComputeExtendedExpiry(row)
+		if err != nil {
+			return nil, err
+		}
+		if expiry != 0 && expiry <= timestamp {
 			continue
 		}
 		content, _ := kv.SplitExpiry(row.Key, row.Value)

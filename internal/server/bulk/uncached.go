@@ -19,7 +19,7 @@ type uncachedSnapshot struct {
 func (s *uncachedSnapshot) Prefetch(keys [][]byte) error {
 	ranges := make([]kv.ReadRange, len(keys))
 	for index, key := range keys {
-		ranges[index] = kv.ReadRange{Span: kv.Span{Start: key}, CanSkip: true, IsBackground: true}
+		ranges[index] = kv.ReadRange{Span: kv.Span{Start: key}, CanSkip: true, IsBackground: true, IncludesExpired: true} // Snapshot knows of a longer lifetime
 	}
 	results, err := s.store.Read(s.at, ranges, storageTimeout)
 	if err != nil { // Snapshot knows which failures to retry

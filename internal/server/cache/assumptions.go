@@ -29,7 +29,7 @@ func (s *Snapshot) GetBeforeWrite(key []byte) ([]byte, error) {
 
 // assumeAbsent reports whether the run continues as if the uncached key were absent.
 func (s *Snapshot) assumeAbsent(key []byte) bool {
-	if !s.isAssuming {
+	if !s.isAssuming || s.findExtendedIndex(key) != nil { // a commit takes a value in doubt as absent
 		return false
 	}
 	s.assumedKeys = append(s.assumedKeys, bytes.Clone(key))

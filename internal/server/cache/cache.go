@@ -54,6 +54,7 @@ type Cache struct {
 	isClosed     atomic.Bool
 	frontier     atomic.Pointer[kv.Frontier]
 	listener     atomic.Pointer[Listener]
+	catalog      atomic.Pointer[Catalog]
 	points       pointTable
 	segments     *segmentTree
 	log          *commitLog

@@ -252,6 +252,10 @@ func (d *draft) loadResult(request kv.ReadRange, result kv.ReadResult, timestamp
 
 // readStorage returns nil if it failed the snapshot.
 func (s *Snapshot) readStorage(ranges []kv.ReadRange) (results []kv.ReadResult) {
+	includeDoubts(ranges, s.findExtendedIndex)
+	if s.err != nil {
+		return nil
+	}
 	if err := s.checkStalls(ranges); err != nil {
 		s.err = err
 		return nil

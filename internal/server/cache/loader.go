@@ -176,6 +176,14 @@ func (l *Loader) handleEvents(events []loaderEvent) {
 // sendRequest reads the ranges of loads, which have one stamp, that nobody is reading.
 func (l *Loader) sendRequest(loads []*Load) {
 	c, rangeCount := l.cache, 0
+	loaded := c.findSchema(loads[0].at)
+	if loaded == nil { // the runs read for themselves
+		for _, load := range loads {
+			load.ranges = nil
+			load.Done()
+		}
+		return
+	}
 	for _, load := range loads {
 		rangeCount += len(load.ranges)
 	}
@@ -198,6 +206,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 	if len(request.ranges) == 0 {
 		return
 	}
+	includeDoubts(request.ranges, loaded.FindExtendedIndex)
 	c.metrics.storageRequests.Inc()
 	c.metrics.storageReads.Add(float64(len(request.ranges)))
 	c.store.TryRead(request.at, request.ranges, loadTimeout, func(indexes []int, results []kv.ReadResult) {

@@ -50,13 +50,13 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 	}()
 	visitPair := func(key, value []byte) bool {
 		lastKey = key
-		value = s.clock.ReadValue(key, value)
+		value = s.readValue(key, value)
 		if value == nil {
 			if progress.expiredCount == 0 {
 				progress.firstExpiredKey = key
 			}
 			progress.expiredCount++
-			return true
+			return s.err == nil
 		}
 		progress.visitedCount++
 		return s.countPair(key, value) && visit(key, value)
@@ -64,7 +64,10 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 	s.countPair(span.Start, span.End)
 	for bytes.Compare(progress.remaining.Start, progress.remaining.End) < 0 {
 		part, e := s.loadLeadingPart(&progress)
-		if e == nil || !e.visitPairs(part, reverse, s.options.At.Timestamp, visitPair) {
+		if e != nil {
+			s.prefetchRowsInDoubt(&progress, part, e)
+		}
+		if e == nil || s.err != nil || !e.visitPairs(part, reverse, s.options.At.Timestamp, visitPair) {
 			return s.err
 		}
 		if reverse {

@@ -11,6 +11,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
 )
 
 const (
@@ -101,6 +102,7 @@ type runState struct {
 	options Options
 	clock   function.Clock
 	level   usageLevel
+	schema  *schema.Schema // at options.At, or nil until its first use
 	// startTime is set only with Options.Timeout.
 	startTime, deadline time.Duration
 	// isFullyResolved caches that the whole key space has reached the snapshot.
@@ -209,6 +211,12 @@ func (s *Snapshot) recordSpan(span kv.Span) bool {
 
 // Get implements function.Snapshot.
 func (s *Snapshot) Get(key []byte) ([]byte, error) {
+	content := s.readValue(key, s.getStoredValue(key))
+	return content, s.err
+}
+
+// getStoredValue records key, and returns its value with its expiry, or nil if it fails the snapshot.
+func (s *Snapshot) getStoredValue(key []byte) []byte {
 	value, isTaken := s.replay.takeNext(key)
 	if isTaken {
 		s.spanCount++
@@ -217,9 +225,9 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 		value = s.findValue(key)
 	}
 	if !s.countPair(key, value) {
-		return nil, s.err
+		return nil
 	}
-	return s.clock.ReadValue(key, value), nil
+	return value
 }
 
 // findValue records key and returns its value, unless it fails the snapshot.

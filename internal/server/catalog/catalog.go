@@ -132,6 +132,14 @@ func (c *Catalog) GetSchema(at kv.Stamp) (*schema.Schema, error) {
 	return loaded.schema, nil
 }
 
+// FindSchema is GetSchema without blocking. It returns nil if the catalog version is not loaded.
+func (c *Catalog) FindSchema(at kv.Stamp) *schema.Schema {
+	if loaded := c.findProgram(at.CatalogVersion); loaded != nil {
+		return loaded.schema
+	}
+	return nil
+}
+
 // ListFunctions returns the sorted names of the app's functions at the stamp.
 func (c *Catalog) ListFunctions(at kv.Stamp) ([]string, error) {
 	loaded, err := c.getProgram(at)

@@ -17,9 +17,9 @@ import (
 	"github.com/readset/readset/internal/server/table"
 )
 
-// Each row is stored with its expiry, and reads trust that. So only an active schema may determine it: a deploy that changes a lifetime
-// writes no expiry until its activation, after which a rewrite gives each row the new lifetime. A backfill waits for the end of a
-// rewrite, and so sees every row that the active schema has.
+// Each row is stored with its expiry, and is live at least until then. So only an active schema may determine it: a deploy that changes
+// a lifetime writes no expiry until its activation, after which a rewrite gives each row the new lifetime. Meanwhile the cache and exports
+// apply schema.Table.ComputeExtendedExpiry. A backfill waits for the end of a rewrite, and so sees every row that the active schema has.
 
 const (
 	// rowProtectionLifetime is how long storage keeps the rows that await a longer lifetime while no server rewrites them.
@@ -111,6 +111,9 @@ func (r *record) markStaleTables(compiled *schema.Schema) *schema.Schema {
 	for index, marked := range compiled.Tables {
 		id := r.Active.Layout.Tables[index].PrimaryID
 		marked.HasStaleExpiries, marked.ExtensionTime = slices.Contains(staleIDs, id), r.StaleExpiries.ExtensionTimes[id]
+		if marked.ExtensionTime != 0 {
+			compiled.ExtendedIndexes = append(append(compiled.ExtendedIndexes, marked.Primary), marked.Indexes...)
+		}
 	}
 	return compiled
 }

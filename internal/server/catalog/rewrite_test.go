@@ -17,7 +17,6 @@ import (
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // deployWithHook calls hook once, after the first batch of rows. No other task advances the deploy.
@@ -52,27 +51,56 @@ func TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite(t *testing.T) {
 	c.mustPutOffers(0, 1200, 50*time.Minute)
 	require.NoError(t, c.deployWithHook("3h", func() {
 		c.advanceClock(20 * time.Minute)
-		_, err := c.putOffers(5000, 1100, 1, 0)
-		require.NoError(t, err, "row 1100 is absent, so its code is free")
+		c.restartNode()
+		_, err := c.Call("offers:insertUnchecked", `{"id":1102,"code":5002,"tags":["a"],"sentAt":null}`)
+		require.ErrorContains(t, err, "already has a row with this primary key")
+		_, err = c.Call("offers:insertUnchecked", `{"id":5000,"code":1100,"tags":["a"],"sentAt":null}`)
+		require.ErrorContains(t, err, "duplicate in unique index")
 		c.MustCall(t, "offers:remove", `{"ID":1101}`)
+		_, err = c.putOffers(1103, 5003, 1, 0)
+		require.NoError(t, err)
+		c.requireCount(1200 - 1)
 	}))
-	c.requireCount(1200 + 1 - 2)
+	c.requireCount(1200 - 1)
 	require.False(t, c.getOffersTable().HasStaleExpiries, "no second rewrite follows")
 	c.advanceClock(2 * time.Hour)
 	c.requireCount(1)
 }
 
-func TestKnownIssueRowIsAbsentUntilALongerLifetimeReachesIt(t *testing.T) {
-	c := startOfferCluster(t, "1h")
-	c.mustPutOffers(0, 1200, 50*time.Minute)
-	var violation error
-	require.NoError(t, c.deployWithHook("3h", func() {
-		c.advanceClock(20 * time.Minute)
-		if count := c.MustCall(t, "offers:count", "{}"); count != "1200" {
-			violation = fmt.Errorf("a query counts %s of the 1200 rows that are live under the active lifetime", count)
-		}
-	}))
-	knownissue.ExpectFailure(t, violation)
+// restartNode replaces the node by one with an empty cache, which advances no deploy by itself.
+func (c *offerCluster) restartNode() {
+	c.Node = catalogtest.Start(c.T, catalog.Config{Store: c.store, LoadBundle: loadOfferApp})
+	c.Close()
+}
+
+func TestLongerLifetimeAppliesBeforeItsRewrite(t *testing.T) {
+	for name, isCached := range map[string]bool{"cached rows": true, "uncached rows": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startOfferCluster(t, "1h")
+			c.mustPutOffers(0, 1200, 20*time.Minute)
+			c.mustPutOffers(2000, 10, 50*time.Minute)
+			c.mustPutOffers(3000, 5, 0)
+			c.advanceClock(20 * time.Minute) // the rows from 2000 on expire under the old lifetime
+			c.requireCount(1205)
+			requireCountAfter := func(duration time.Duration, expected int) {
+				c.advanceClock(duration)
+				if !isCached {
+					c.restartNode()
+				}
+				c.requireCount(expected)
+			}
+			require.NoError(t, c.deployWithHook("3h", func() {
+				requireCountAfter(time.Hour, 1205)
+				requireCountAfter(90*time.Minute, 5)
+				_, err := c.putOffers(1100, 5000, 1, 0)
+				require.NoError(t, err)
+				requireCountAfter(0, 6) // the entries of the expired row 1100 stay absent
+				_, err = c.putOffers(5001, 1100, 1, 0)
+				require.NoError(t, err)
+			}))
+			c.requireCount(7)
+		})
+	}
 }
 
 // protectingStore records the protections that have not been released.

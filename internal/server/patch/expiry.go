@@ -8,6 +8,7 @@ func (p *Patcher) readValue(key, stored []byte, at kv.Timestamp) []byte {
 	switch {
 	case expiry == 0:
 	case expiry <= at:
+		p.hasDoubt = p.hasDoubt || p.extensionTime != 0 && expiry > p.extensionTime
 		return nil
 	case p.ValidUntil == 0 || expiry < p.ValidUntil:
 		p.ValidUntil = expiry

@@ -42,6 +42,8 @@ type Request struct {
 	// RetainsReads asks to store the reads that have changed, since the next patch may be late.
 	RetainsReads bool
 	From, To     kv.Timestamp
+	// ExtensionTime, unless 0, means that a run may see a value whose expiry has passed since then. A read with such a value needs the run.
+	ExtensionTime kv.Timestamp
 	// ChangedKeys contains each key of ReadSet that was written above From and at or below To.
 	ChangedKeys KeyFilter
 	// ReadSet has one arbitrary span in place of the spans of each call in Subqueries.
@@ -72,6 +74,8 @@ type Patcher struct {
 	pairs         []kv.Pair // of one read: at Request.From, then at Request.To
 	pairLimit     int
 	scanTimestamp kv.Timestamp
+	extensionTime kv.Timestamp                  // of the request
+	hasDoubt      bool                          // the current read has a value that has expired since extensionTime
 	visit         func(key, stored []byte) bool // appendPair, bound once
 	changes       []change
 	result        []byte
@@ -112,7 +116,7 @@ func (p *Patcher) Apply(request *Request) (result []byte, isPatched bool) {
 		clear(p.changes)
 		p.pairs, p.changes = p.pairs[:0], p.changes[:0]
 	}()
-	p.Obstacle, p.ValidUntil = Obstacle{}, 0
+	p.Obstacle, p.ValidUntil, p.extensionTime = Obstacle{}, 0, request.ExtensionTime
 	if len(request.Trace) == 0 {
 		p.Trace, p.Edits = p.Trace[:0], p.Edits[:0]
 		return request.Result, p.findChanges(request, nil)
@@ -181,13 +185,14 @@ func (p *Patcher) compareRead(request *Request, span kv.Span, traced tracedRead)
 
 // appendPairs repeats a read at a timestamp.
 func (p *Patcher) appendPairs(history History, span kv.Span, traced tracedRead, at kv.Timestamp) bool {
+	p.hasDoubt = false
 	if span.IsPoint() {
 		stored, isKnown := history.PeekValue(span.Start, at)
 		stored = p.readValue(span.Start, stored, at)
 		if stored != nil {
 			p.pairs = append(p.pairs, kv.Pair{Key: span.Start, Value: stored})
 		}
-		return isKnown
+		return isKnown && !p.hasDoubt
 	}
 	if p.visit == nil {
 		p.visit = p.appendPair
@@ -197,7 +202,7 @@ func (p *Patcher) appendPairs(history History, span kv.Span, traced tracedRead, 
 	if isLimited {
 		p.pairLimit = len(p.pairs) + traced.rowCount
 	}
-	return history.PeekRange(span, traced.flags&Reverse != 0, at, p.visit) && (isLimited || len(p.pairs) < p.pairLimit)
+	return history.PeekRange(span, traced.flags&Reverse != 0, at, p.visit) && !p.hasDoubt && (isLimited || len(p.pairs) < p.pairLimit)
 }
 
 func (p *Patcher) appendPair(key, stored []byte) bool {

@@ -167,7 +167,7 @@ func (s *Scheduler) patchRun(r *refresh, w *worker, run *patchedRun) bool {
 	w.spans = spanReader{readSet: run.readSet, calls: run.calls}
 	text, isPatched := w.patcher.Apply(&patch.Request{
 		History: s.cache, From: r.previous.label.Timestamp, To: r.stamp.Timestamp, ChangedKeys: changedKeys,
-		RetainedReads: &s.retainedReads, RetainsReads: r.class.IsHerd(),
+		RetainedReads: &s.retainedReads, RetainsReads: r.class.IsHerd(), ExtensionTime: s.cache.GetExtensionTime(r.stamp),
 		ReadSet: &w.spans, Subqueries: changes, Trace: run.trace, Result: run.text,
 	})
 	w.spans = spanReader{}

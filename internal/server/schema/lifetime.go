@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -69,4 +71,39 @@ func (t *Table) ComputeExpiry(fields []value.Value) kv.Timestamp {
 		return 0
 	}
 	return function.ConvertMillis(start.Number + float64(t.Lifetime.Millis))
+}
+
+// ComputeExtendedExpiry returns the timestamp at which a stored row expires, or 0 for never. That is later than its stored expiry if
+// the rewrite of a longer lifetime has yet to reach it.
+func (t *Table) ComputeExtendedExpiry(stored kv.Pair) (kv.Timestamp, error) {
+	row, storedExpiry := kv.SplitExpiry(stored.Key, stored.Value)
+	if t.ExtensionTime == 0 || storedExpiry <= t.ExtensionTime {
+		return storedExpiry, nil
+	}
+	fields := make([]value.Value, len(t.Columns))
+	if err := value.Row(row).Decode(fields); err != nil {
+		return 0, err
+	}
+	if expiry := t.ComputeExpiry(fields); expiry == 0 || expiry > storedExpiry {
+		return expiry, nil
+	}
+	return storedExpiry, nil
+}
+
+// FindExtendedIndex returns the element of ExtendedIndexes that has key, or nil.
+func (s *Schema) FindExtendedIndex(key []byte) *Index {
+	for _, extended := range s.ExtendedIndexes {
+		if bytes.HasPrefix(key, extended.Prefix) {
+			return extended
+		}
+	}
+	return nil
+}
+
+// GetFirstExtensionTime returns the lowest ExtensionTime of the tables that have one, or 0.
+func (s *Schema) GetFirstExtensionTime() (first kv.Timestamp) {
+	for _, extended := range s.ExtendedIndexes {
+		first = min(extended.Table.ExtensionTime, cmp.Or(first, extended.Table.ExtensionTime))
+	}
+	return first
 }

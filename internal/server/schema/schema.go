@@ -21,6 +21,8 @@ type Schema struct {
 	Tables     []*Table // parallel to Definition.Tables
 	// Hash changes when the tables and indexes that functions can read change.
 	Hash uint64
+	// ExtendedIndexes has all indexes of the tables that have an ExtensionTime, the primary indexes included.
+	ExtendedIndexes []*Index
 
 	tablesByName map[string]*Table
 }
@@ -36,7 +38,7 @@ type Table struct {
 	// HasStaleExpiries means that a change of the lifetime has yet to reach some rows, so that their stored expiry may differ from
 	// ComputeExpiry. It always equals the expiry of the row's index entries.
 	HasStaleExpiries bool
-	// ExtensionTime, unless 0, means that a row whose stored expiry is above it may yet get a later expiry, even if it has expired.
+	// ExtensionTime, unless 0, means that a row whose stored expiry is above it lives until ComputeExtendedExpiry.
 	ExtensionTime kv.Timestamp
 	// Change is what a schema change in progress requires of the rows, or nil.
 	Change *Change

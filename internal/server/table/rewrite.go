@@ -95,9 +95,6 @@ func (r *Rewrite) Finish(storedEntries map[string][]byte) {
 	writtenKeys := map[string]bool{} // of exclusive entries, which several rows can take in turn if all but the last expire
 	for _, row := range r.rows {
 		available, duplicates := r.selectAvailableEntries(&row, storedEntries)
-		if duplicates != nil && hasExpired(row.storedExpiry, r.Timestamp) {
-			continue // a mutation has reused its values while it was absent
-		}
 		if !hasExpired(row.expiry, r.Timestamp) {
 			r.Duplicates = append(r.Duplicates, duplicates...)
 		}

@@ -93,9 +93,6 @@ func (s *Session) Patch(table *schema.Table, key []value.Value, assignments []As
 // Delete removes the row with the primary key, and reports whether it existed.
 func (s *Session) Delete(table *schema.Table, key []value.Value) (bool, error) {
 	rowKey, oldFields, err := s.readForUpdate(table, key)
-	if err == nil && oldFields == nil && table.ExtensionTime != 0 && len(rowKey) <= MaxKeyBytes {
-		err = s.write(kv.Pair{Key: rowKey}) // the row may have expired, and would otherwise return with the longer lifetime
-	}
 	if err != nil || oldFields == nil {
 		return false, err
 	}

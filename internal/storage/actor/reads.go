@@ -175,7 +175,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	ranges := make([]kv.ReadRange, 0, len(request.GetRanges()))
 	var locks []ignoredLock
 	for _, requested := range request.GetRanges() {
-		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit), IncludesExpired: requested.IncludesExpired}
+		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit), IncludesExpired: requested.IncludesExpired, ExpiredAfter: requested.ExpiredAfter}
 		clipped.ChangesAfter, clipped.ResumeTimestamp, clipped.PartBytes = requested.ChangesAfter, requested.ResumeTimestamp, int64(requested.PartBytes)
 		var blocker txn.Blocker
 		var isLocked bool

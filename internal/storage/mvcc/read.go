@@ -46,7 +46,7 @@ func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange
 type scan struct {
 	cursor          *cursor
 	timestamp       kv.Timestamp
-	includesExpired bool // in the current range
+	expiryCutoff    kv.Timestamp // of the current range
 	remainingBytes  int
 	skippedKeyCount int
 	buffer          []byte
@@ -59,7 +59,7 @@ func (s *scan) isExhausted() bool {
 
 func (s *scan) read(readRange kv.ReadRange) kv.ReadResult {
 	var result kv.ReadResult
-	s.includesExpired = readRange.IncludesExpired
+	s.expiryCutoff = readRange.GetExpiryCutoff(s.timestamp)
 	switch {
 	case !s.cursor.setSpan(readRange.Span):
 	case readRange.ChangesAfter != 0:
@@ -123,7 +123,7 @@ func (s *scan) shouldStop(limit int) bool {
 
 // addPair adds the cursor's current key with value, unless value is empty or has expired.
 func (s *scan) addPair(value []byte) {
-	if len(value) == 0 || !s.includesExpired && s.cursor.isExpired(value, s.timestamp) {
+	if len(value) == 0 || s.cursor.isExpired(value, s.expiryCutoff) {
 		s.skippedKeyCount++
 	} else {
 		s.appendPair(value)

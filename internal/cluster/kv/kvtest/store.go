@@ -156,7 +156,7 @@ func (s *Store) readRange(at kv.Timestamp, readRange kv.ReadRange) kv.ReadResult
 			}
 			return false
 		}
-		if value := findValue(versions, at); len(value) > 0 && (readRange.IncludesExpired || !kv.IsExpired(key, value, at)) {
+		if value := findValue(versions, at); len(value) > 0 && !kv.IsExpired(key, value, readRange.GetExpiryCutoff(at)) {
 			result.Pairs = append(result.Pairs, kv.Pair{Key: key, Value: value})
 		}
 		return true

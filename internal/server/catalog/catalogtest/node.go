@@ -39,6 +39,7 @@ func Start(t testing.TB, config catalog.Config) *Node {
 	config.Transactor = mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: node.Cache})
 	config.Logger = slog.New(slog.DiscardHandler)
 	node.Catalog = catalog.New(config)
+	node.Cache.SetCatalog(node.Catalog)
 	t.Cleanup(node.Cache.Close)
 	t.Cleanup(node.Close)
 	return node
