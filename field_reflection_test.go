@@ -1,6 +1,7 @@
 package readset_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -81,10 +82,25 @@ func TestKnownIssueUncheckedPatchMissesReflection(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueZeroFieldIsNotDeeplyEqualToANewField(t *testing.T) {
+func TestZeroFieldIsDeeplyEqualToANewOrUnmarshaledZeroValue(t *testing.T) {
+	require.Equal(t, readset.Field[string]{}, readset.NewField(""))
+	require.Equal(t, readset.Field[bool]{}, readset.NewField(false))
+	var unmarshaled []readset.Field[float64]
+	require.NoError(t, json.Unmarshal([]byte("[0, 1]"), &unmarshaled))
+	require.Equal(t, []readset.Field[float64]{{}, readset.NewField(1.0)}, unmarshaled)
+}
+
+func TestKnownIssueZeroFieldOfARowDiffersByReflection(t *testing.T) {
+	a := newLiveApp(t)
+	readset.Query(a.App, "meters:isEmpty", func(ctx *readset.QueryContext, _ struct{}) (bool, error) {
+		row, err := a.meters.Get(ctx, "a", 0)
+		return err == nil && reflect.DeepEqual(row.Label, readset.NewField("")), err
+	})
+	a.start(1)
+	a.mutate("meters:put", newMeter("", 0))
 	var violation error
-	if !reflect.DeepEqual(readset.Field[string]{}, readset.NewField("")) {
-		violation = errors.New(`reflect.DeepEqual tells the zero Field from NewField("")`)
+	if a.node.MustCall(t, "meters:isEmpty", "{}") != "true" {
+		violation = errors.New(`reflect.DeepEqual tells the empty label of a row from NewField("")`)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -15,8 +15,13 @@ type Traced[T any] struct {
 	value  T
 }
 
-// NewTraced returns a value without an origin.
-func NewTraced[T any](scalar T) Traced[T] { return Traced[T]{patch.Untraced, scalar} }
+// NewTraced returns a value without an origin. For the zero value of T, that is deeply equal to the zero Traced.
+func NewTraced[T comparable](scalar T) Traced[T] {
+	if scalar == *new(T) {
+		return Traced[T]{value: scalar}
+	}
+	return Traced[T]{patch.Untraced, scalar}
+}
 
 // Get returns the value, and records that the function has looked at it.
 func (t Traced[T]) Get() T {
