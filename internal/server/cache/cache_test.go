@@ -317,7 +317,7 @@ func TestOverwrittenRowsAreNotCachedTwice(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		require.Equal(t, 6, countRows(t, c, writeRows(store, 95, 101, "a")))
 		byteCount := measureBytes(c)
-		writeRows(store, 95, 101, "b")
+		require.Equal(t, 6, countRows(t, c, writeRows(store, 95, 101, "b"))) // as the re-run of a subscription does
 		require.Greater(t, measureBytes(c), byteCount)
 		time.Sleep(time.Minute)
 		at := writeRows(store, 200, 201, "moves the frontier")

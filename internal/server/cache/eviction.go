@@ -28,7 +28,7 @@ const (
 	queryMark usageLevel = 4
 	// usedByTransaction entries are also lowered by the idle sweep, so they last only while in use.
 	usedByTransaction usageLevel = 1
-	// usedByQuery entries stay until memory runs out: a subscription may re-run after hours.
+	// usedByQuery entries stay until a write, or until memory runs out: a subscription may re-run after hours.
 	usedByQuery = queryMark | 2
 )
 
@@ -49,9 +49,9 @@ func (u *usage) raise(level usageLevel) {
 	}
 }
 
-// expireUnlessRead leaves the entry to the idle sweep after a write. A query that still reads what
-// was written re-runs, and so raises the level again.
-func (u *usage) expireUnlessRead() { u.level.Store(usedByTransaction) }
+// expireUnlessRead leaves the entry to the idle sweep after a write, since each further write costs a fetch of its value. A query that
+// still reads what was written re-runs, and so raises the level again. A write never raises it.
+func (u *usage) expireUnlessRead() { u.level.Store(min(u.level.Load()&counterMask, usedByTransaction)) }
 
 // lower decrements the counter, and reports whether the entry is to be evicted, as it is if the counter was at most maxEvictedCounter.
 func (u *usage) lower(maxEvictedCounter usageLevel) bool {

@@ -2,11 +2,14 @@ package cache
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 )
 
 const manySegmentCount = 8 * maxAgedCount
@@ -85,4 +88,35 @@ func TestRangeIsUncachedInBoundedSteps(t *testing.T) {
 
 	c.removeSpans([]kv.Span{span}, kv.Stamp{})
 	require.Equal(t, 20, c.segments.count)
+}
+
+// A server fetches the value of each write to a key that it caches.
+func TestWrittenEntriesLeaveTheCacheUnlessAQueryReadsThemAgain(t *testing.T) {
+	const writeInterval, writeCount, rowBytes = 3 * time.Second, 99, 200
+	for name, isSubscribed := range map[string]bool{"subscribed": true, "unsubscribed": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+				countRows(t, c, writeRows(store, 100, 101, "first"))
+				readCount, fetchCounts := store.GetReadCount(), [2]int{}
+				for row := range writeCount {
+					time.Sleep(writeInterval)
+					for index, written := range []int{row, 100} { // an append to the range, and the point
+						c.mutex.Lock()
+						if c.isCached(formatKey(written), c.hashChains(formatKey(written))) {
+							fetchCounts[index]++
+						}
+						c.mutex.Unlock()
+						at := writeRows(store, written, written+1, strings.Repeat("x", rowBytes))
+						if isSubscribed {
+							countRows(t, c, at)
+						}
+					}
+				}
+				require.Equal(t, readCount, store.GetReadCount())
+				if !isSubscribed {
+					require.LessOrEqual(t, max(fetchCounts[0], fetchCounts[1]), 1+int(2*sweepPeriod/writeInterval), "fetchCounts %v", fetchCounts)
+				}
+			})
+		})
+	}
 }

@@ -203,9 +203,7 @@ func (c *Cache) writePoint(stamp kv.Stamp, write kv.Pair, hash uint64) {
 	case c.draft.isOversized():
 		c.points.removeKey(write.Key, hash)
 	default:
-		if len(write.Value) == 0 {
-			found.usage.expireUnlessRead()
-		}
+		found.usage.expireUnlessRead()
 		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, 0)
 	}
 }
@@ -218,7 +216,7 @@ func (c *Cache) writeSegment(stamp kv.Stamp, write kv.Pair) {
 		c.segments.replaceRange(found.span, nil, 0)
 	case len(write.Value) == 0 && c.draft.isEmpty():
 		found.usage.expireUnlessRead()
-		c.segments.replaceRange(c.mergeEmptyNeighbors(found.span), &c.draft, usedByTransaction)
+		c.segments.replaceRange(c.mergeEmptyNeighbors(found.span), &c.draft, 0)
 	default:
 		c.segments.updateSegment(found, &c.draft)
 	}

@@ -130,12 +130,11 @@ func findSplitIndex(versions []version) int {
 	return index % len(versions)
 }
 
-// updateSegment replaces the content of a segment of the tree.
+// updateSegment replaces the content of a segment of the tree after a write.
 func (t *segmentTree) updateSegment(target *segment, content *draft) {
+	target.usage.expireUnlessRead()
 	if findSplitIndex(content.versions) > 0 {
-		// An append-only range would otherwise fill the cache with parts that no query reads.
-		target.usage.expireUnlessRead()
-		t.replaceRange(target.span, content, usedByTransaction)
+		t.replaceRange(target.span, content, 0)
 		return
 	}
 	updated := newEntry(content.validity, content.versions)
