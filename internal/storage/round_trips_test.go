@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -41,7 +43,7 @@ func runDistantCluster(t *testing.T, test func(c *testCluster, countHops func(va
 		c.sleep(time.Second)
 		test(c, func(valueCount int) int {
 			startTime := c.host.Now()
-			for receivedCount < valueCount {
+			for receivedCount = 0; receivedCount < valueCount; {
 				require.True(t, received.Wait(timeout))
 			}
 			return int((c.host.Now() - startTime).Round(hopDelay) / hopDelay)
@@ -89,5 +91,32 @@ func TestContendersThatLockInDifferentOrdersAddOneMoreHop(t *testing.T) {
 		c.startCommit(olderPriority, snapshot, "a", "b")
 		c.startCommit(youngerPriority, snapshot, "a", "b")
 		require.Equal(t, 8, countHops(2))
+	})
+}
+
+// A server gets one frame of intents for each round trip. While timestamps advance, an intent waits for the next poll, and the request
+// for its value may reach the leader after the commit. journal/fleet-claim-waits.md has the cost of the alternative.
+func TestKnownIssueValueWaitsForTheNextPollOfABusyFeed(t *testing.T) {
+	runDistantCluster(t, func(c *testCluster, countHops func(int) int) {
+		const phaseCount = 8
+		for range phaseCount {
+			c.host.Go(func() {
+				for {
+					c.getStamp()
+				}
+			})
+			c.sleep(2 * hopDelay / phaseCount)
+		}
+		var violation error
+		for phase := range phaseCount {
+			snapshot := c.getStamp()
+			c.sleep(time.Duration(phase) * 2 * hopDelay / phaseCount)
+			c.startCommit(1, snapshot, "a")
+			hopCount := countHops(1)
+			if hopCount > 6 {
+				violation = fmt.Errorf("hopCount is %d in phase %d, and 6 on an idle feed", hopCount, phase)
+			}
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
