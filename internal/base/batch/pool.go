@@ -116,18 +116,33 @@ func (p *Pool) getProcessorCount() int {
 func (p *Pool) Add(job Job) { p.AddTo(Route{}, job) }
 
 // AddTo queues a job behind the others of route. It does not block.
-func (p *Pool) AddTo(route Route, job Job) {
+func (p *Pool) AddTo(route Route, job Job) { p.AddAll([]RoutedJob{{route, job}}) }
+
+// RoutedJob holds the arguments of Pool.AddTo.
+type RoutedJob struct {
+	Route Route
+	Job   Job
+}
+
+// AddAll is AddTo for each of jobs, and takes the pool's mutex once. A task that feeds many workers would otherwise wait behind
+// them for each job, and then for a processor.
+func (p *Pool) AddAll(jobs []RoutedJob) {
+	if len(jobs) == 0 {
+		return
+	}
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
 		return
 	}
-	leaf := &p.classes[prompt]
-	if route.Class != prompt {
-		leaf = p.findOrAddLeaf(route)
+	for _, added := range jobs {
+		leaf := &p.classes[prompt]
+		if added.Route.Class != prompt {
+			leaf = p.findOrAddLeaf(added.Route)
+		}
+		p.pushJob(leaf, added.Job, now)
 	}
-	p.pushJob(leaf, job, now)
 	p.startWorkerIfLate(now)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/cluster/kv"
 )
 
@@ -20,6 +21,9 @@ const (
 	// A run is repeated at most maxLoadCount times, and only while its attempts have taken less than maxRepeatedTime in all.
 	maxLoadCount    = 8
 	maxRepeatedTime = batch.LongJobTime
+	// minInstallCount results, if so many have arrived, share one hold of Cache.mutex and of the pool's mutex. Each wait for the
+	// feed or for a worker also costs the loader a wait for a processor.
+	minInstallCount = 256
 )
 
 // ErrNeedsLoad means that a run has missed the cache, and is to be repeated after Loader.Start with its Options.Load.
@@ -28,8 +32,8 @@ var ErrNeedsLoad = errors.New("the run ended at a cache miss")
 // Load follows a run that ends at each cache miss and is then repeated, and so holds no task, stack or VM while storage answers.
 // A load only fills the cache, and may fail. A run that gets no further than its last attempt waits for storage instead.
 type Load struct {
-	// Done is called once for each Loader.Start. It must not block.
-	Done func()
+	// Continuation is added to the pool once for each Loader.Start.
+	Continuation batch.RoutedJob
 
 	at           kv.Stamp
 	ranges       []kv.ReadRange // that the last attempt missed
@@ -82,10 +86,14 @@ func newPointRanges(keys [][]byte) []kv.ReadRange {
 // wait for no mutex. See journal/first-runs.md.
 type Loader struct {
 	cache   *Cache
+	pool    *batch.Pool
 	mailbox *batch.Mailbox[loaderEvent]
 	flow    batch.Flow
 	// reads holds the newest read of each key by a hash, whose collision only makes a load fail.
 	reads map[uint64]*sharedRead
+	// Scratch space: the results of points that are being installed, and the continuations of the loads that have finished.
+	points        []entry
+	continuations []batch.RoutedJob
 }
 
 // loaderEvent is a new load, or an answer of storage as in kv.ReadCallback.
@@ -114,7 +122,7 @@ type sharedRead struct {
 
 // NewLoader returns a Loader that works on pool, whose flush must include that of the store.
 func (c *Cache) NewLoader(pool *batch.Pool) *Loader {
-	l := &Loader{cache: c, reads: map[uint64]*sharedRead{}}
+	l := &Loader{cache: c, pool: pool, reads: map[uint64]*sharedRead{}}
 	l.mailbox = batch.NewMailbox(pool, l.handleEvents)
 	l.mailbox.Route = batch.Route{Class: batch.Continuation, Cause: &l.flow}
 	return l
@@ -148,9 +156,12 @@ func (l *Loader) Start(load *Load) {
 
 func (l *Loader) handleEvents(events []loaderEvent) {
 	var loads []*Load
+	answers := events[:0]
 	for _, event := range events {
 		if event.load != nil {
 			loads = append(loads, event.load)
+		} else {
+			answers = append(answers, event)
 		}
 	}
 	slices.SortStableFunc(loads, func(a, b *Load) int { return cmp.Compare(a.at.Timestamp, b.at.Timestamp) })
@@ -162,14 +173,14 @@ func (l *Loader) handleEvents(events []loaderEvent) {
 		l.sendRequest(loads[:count])
 		loads = loads[count:]
 	}
-	for _, event := range events {
-		if event.request != nil {
-			l.cache.metrics.loadSeconds.Observe((l.cache.host.Now() - event.request.startTime).Seconds())
-			l.installResults(event)
-			for _, index := range event.indexes {
-				l.finishRead(&event.request.reads[index])
-			}
+	for len(answers) > 0 {
+		count := 0
+		for resultCount := 0; count < len(answers) && resultCount < minInstallCount; count++ {
+			resultCount += len(answers[count].results)
 		}
+		l.installResults(answers[:count])
+		l.finishReads(answers[:count])
+		answers = answers[count:]
 	}
 }
 
@@ -180,7 +191,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 	if loaded == nil { // the runs read for themselves
 		for _, load := range loads {
 			load.ranges = nil
-			load.Done()
+			l.pool.AddTo(load.Continuation.Route, load.Continuation.Job)
 		}
 		return
 	}
@@ -214,33 +225,59 @@ func (l *Loader) sendRequest(loads []*Load) {
 	})
 }
 
-func (l *Loader) installResults(answer loaderEvent) {
-	c, timestamp := l.cache, answer.request.at.Timestamp
+func (l *Loader) installResults(answers []loaderEvent) {
+	c := l.cache
+	for _, answer := range answers {
+		for index, result := range answer.results {
+			if span := answer.request.ranges[answer.indexes[index]].Span; span.IsPoint() {
+				hash := answer.request.reads[answer.indexes[index]].hash
+				memory.Prefetch(c.points.getInitialSlot(hash))
+				memory.Prefetch(c.log.getHead(keyLevel, hash))
+				l.points = append(l.points, newPointEntry(span.Start, result, answer.request.at.Timestamp))
+			}
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, result := range answer.results {
-		request := answer.request.ranges[answer.indexes[index]]
-		if request.Span.IsPoint() {
-			c.installPoint(newPointEntry(request.Span.Start, result, timestamp), usedByQuery)
-		} else {
-			c.installRange(c.draft.loadResult(request, result, timestamp), usedByQuery)
+	for _, e := range l.points {
+		c.installPoint(e, usedByQuery)
+	}
+	clear(l.points)
+	l.points = l.points[:0]
+	for _, answer := range answers {
+		for index, result := range answer.results {
+			if request := answer.request.ranges[answer.indexes[index]]; !request.Span.IsPoint() {
+				c.installRange(c.draft.loadResult(request, result, answer.request.at.Timestamp), usedByQuery)
+			}
 		}
 	}
 	c.enforceMemoryLimit()
 }
 
-func (l *Loader) finishRead(read *sharedRead) {
-	if l.reads[read.hash] == read {
-		delete(l.reads, read.hash)
+// finishReads continues the runs whose loads have no other read left.
+func (l *Loader) finishReads(answers []loaderEvent) {
+	now := l.cache.host.Now()
+	for _, answer := range answers {
+		l.cache.metrics.loadSeconds.Observe((now - answer.request.startTime).Seconds())
+		for _, index := range answer.indexes {
+			read := &answer.request.reads[index]
+			if l.reads[read.hash] == read {
+				delete(l.reads, read.hash)
+			}
+			l.finishRange(read.firstLoad)
+			for _, load := range read.otherLoads {
+				l.finishRange(load)
+			}
+		}
 	}
-	read.firstLoad.finishRange()
-	for _, load := range read.otherLoads {
-		load.finishRange()
-	}
+	l.pool.AddAll(l.continuations)
+	clear(l.continuations)
+	l.continuations = l.continuations[:0]
 }
 
-func (l *Load) finishRange() {
-	if l.pendingCount--; l.pendingCount == 0 {
-		l.Done()
+func (l *Loader) finishRange(load *Load) {
+	load.pendingCount--
+	if load.pendingCount == 0 {
+		l.continuations = append(l.continuations, load.Continuation)
 	}
 }

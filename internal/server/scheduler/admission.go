@@ -187,8 +187,8 @@ func (s *Scheduler) appendJoin(joins []validatedJoin, u *Subscription, program f
 
 // joinQueries adds each subscription to a query.
 func (s *Scheduler) joinQueries(joins []validatedJoin, stamp kv.Stamp) {
+	jobs := make([]batch.RoutedJob, 0, len(joins))
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, join := range joins {
 		u, called := join.subscription, join.called
 		if u.isClosed.Load() {
@@ -198,8 +198,10 @@ func (s *Scheduler) joinQueries(joins []validatedJoin, stamp kv.Stamp) {
 		if u.member != nil {
 			u.member.invocation = called
 		}
-		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), u.getFirstRunClass())
+		jobs = s.addMember(jobs, s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), u.getFirstRunClass())
 	}
+	s.mutex.Unlock()
+	s.pool.AddAll(jobs)
 }
 
 func (u *Subscription) getFirstRunClass() batch.Class {
@@ -216,7 +218,8 @@ func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, class batch.Cl
 	if q := u.query; q != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		s.addWaiter(u, stamp, class)
+		u.awaitLabel(stamp)
+		s.raiseTarget(q, stamp, class)
 	} else {
 		s.stampRequests.earlyAdvance = chooseNewer(s.stampRequests.earlyAdvance, stamp)
 	}

@@ -42,8 +42,7 @@ func (s *Scheduler) loadPredictedReads(r *refresh, w *worker, callee function.Fu
 func (s *Scheduler) suspendRun(suspended *firstRun, r *refresh, w *worker, callee function.Function, arguments []byte) {
 	if suspended == nil {
 		suspended = &firstRun{refresh: *r, callee: callee, arguments: arguments, load: w.load, permit: w.AcquirePermit()}
-		route := w.GetContinuationRoute()
-		suspended.load.Done = func() { s.pool.AddTo(route, suspended) }
+		suspended.load.Continuation = batch.RoutedJob{Route: w.GetContinuationRoute(), Job: suspended}
 		w.load = cache.Load{}
 	} else {
 		suspended.permit = suspended.permit.Renew()

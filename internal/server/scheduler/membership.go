@@ -109,7 +109,8 @@ func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
 	q.memberCount, q.intervalCount = memberCount, intervalCount
 }
 
-func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, class batch.Class) {
+// addMember appends to jobs what the caller has to add to the pool.
+func (s *Scheduler) addMember(jobs []batch.RoutedJob, q *query, u *Subscription, stamp kv.Stamp, class batch.Class) []batch.RoutedJob {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	u.query, u.isWaiting = q, false
@@ -121,19 +122,25 @@ func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, class b
 		s.attachQuery(q, stamp)
 	}
 	if q.state == queued && class.IsNewWork() { // a new subscriber waits neither for a herd nor for the backlog of another caller
-		s.pool.AddTo(batch.Route{Class: class, Cause: &q.profile.flow, Caller: u.request.Flow}, q)
+		jobs = append(jobs, batch.RoutedJob{Route: batch.Route{Class: class, Cause: &q.profile.flow, Caller: u.request.Flow}, Job: q})
 	}
-	s.addWaiter(u, stamp, class)
+	u.awaitLabel(stamp)
+	needsEntry := q.raiseTarget(stamp, class, s.host.Now())
+	if needsEntry {
+		q.cell.isPending.Store(true)
+		jobs = append(jobs, batch.RoutedJob{Route: q.getRoute(), Job: q})
+	}
 	s.skipBackoff(q)
+	return jobs
 }
 
-func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, class batch.Class) {
+// awaitLabel precedes a raise of the query's target to stamp.
+func (u *Subscription) awaitLabel(stamp kv.Stamp) {
 	u.requiredLabel = max(u.requiredLabel, stamp.Timestamp)
 	if !u.isWaiting {
 		u.isWaiting = true
 		u.query.waiting = append(u.query.waiting, u)
 	}
-	s.raiseTarget(u.query, stamp, class)
 }
 
 func (s *Scheduler) removeMember(u *Subscription) {
@@ -212,7 +219,7 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 			if class.IsNewWork() {
 				class = u.getFirstRunClass()
 			}
-			s.addMember(destination, u, chooseNewer(label, q.target), class)
+			s.pool.AddAll(s.addMember(nil, destination, u, chooseNewer(label, q.target), class))
 		}
 		if destination.key != q.key { // u has waited since then for the result that it still lacks
 			destination.mutex.Lock()

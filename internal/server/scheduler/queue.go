@@ -46,8 +46,12 @@ func (s *Scheduler) parkQuery(q *query, spans cache.ReadSet) {
 
 func (s *Scheduler) enqueueQuery(q *query) {
 	if !q.isRemoved.Load() {
-		s.pool.AddTo(batch.Route{Class: q.getQueueClass(), Cause: &q.profile.flow, Caller: q.findPayer()}, q)
+		s.pool.AddTo(q.getRoute(), q)
 	}
+}
+
+func (q *query) getRoute() batch.Route {
+	return batch.Route{Class: q.getQueueClass(), Cause: &q.profile.flow, Caller: q.findPayer()}
 }
 
 // skipBackoff retries a failed query now, and one that has yet to fail below its target as soon as it does.
