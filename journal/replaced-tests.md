@@ -149,3 +149,6 @@ A model that did not write the change compared each with its predecessor.
 | `TestDeployThatBreaksJobsLosesNone/limit_exceeded` | It builds the same string from blocks, which takes 4 s instead of 38 under the detector | As strict |
 | Two tests of deploys beside a lost region | They close the node that cannot reach it before they deploy again, since it could take over and abandon that deploy | As strict |
 | `TestIdleOracleFollowsTheClock` | Its step of the clock needs `FollowsClockSteps` | Weaker for the default, which `TestOracleRaisesItsCeilingAsTimePasses` now covers |
+| `TestUnreadRepliesEndTheirConnection` | Replaced by `TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection`, since the disconnect was the bug | Bounds the same memory, and also retries |
+| `TestFailureOfACallWithoutAwaitFailsTheActionUnlessItIsHandled` | Its endless loop without `await` [now runs on](bugs/action-drops-unawaited-callback.md) | Moved to two tests, as an ignored function and as the loser of a race |
+| `TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite` | It expected that a row which awaits its rewrite is [absent](bugs/row-absent-during-extension.md) | Stricter |

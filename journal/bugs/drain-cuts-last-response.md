@@ -1,4 +1,4 @@
-# A drain could cut off the last HTTP response (partly open)
+# A drain could cut off the last HTTP response
 
 **Found by.** Repeated runs of the tests of actions on busy cores: `TestNestedActionStartsDuringADrain` failed 1 of 32, with EOF in place of the action's result.
 
@@ -10,7 +10,7 @@
 
 **Cost.** A shutdown takes up to 1 s longer while an HTTP connection is active or has sent no request yet.
 
-**Still open.** An independent test of this fix read a result of 12 MB at 2 MB/s, and got 2.2 MB of it. The request should stay in the server's usage until its response is written.
-`TestKnownIssueShutdownCutsOffASlowResponse` shows it.
+**Correction.** An independent test of this fix read a result of 12 MB at 2 MB/s, and got 2.2 MB of it. The gateway now counts each query, mutation, action and HTTP action until its response
+is flushed, and waits for those until `--drain-duration` has passed. The server's usage could not serve for that, since the drain gives up on it 2 s after the last client was asked to move.
 
-**Test.** `TestShutdownWaitsForAnHTTPResponseThatIsBeingWritten`.
+**Test.** `TestShutdownWaitsForAnHTTPResponseThatIsBeingWritten`, `TestShutdownWaitsForASlowReaderOfAnHTTPResponse`.

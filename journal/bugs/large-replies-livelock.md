@@ -9,7 +9,9 @@
 **Fix.** A query whose result would take the unsent replies above 48 MiB, or above the connection's memory, gets `overloaded`, which both clients retry with a smaller window.
 
 **Cost.** A refused query has run in vain, and counts twice in the metric of requests: as answered, and as refused.
-The replies of mutations cannot be refused, so over 64 MiB of those still end a connection. They made progress in the same test.
+
+**Mutations** cannot be refused after their commit, so over 64 MiB of their replies at first still ended a connection. A large reply is now replaced by `outcome_unknown`, as over HTTP,
+and the client's retry gets the stored reply.
 
 **Tests.** `TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection`, and `TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory`.
-`TestUnreadRepliesEndTheirConnection` keeps its assertions, but now sends mutations in place of queries.
+`TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection` replaces a test that expected the disconnect, and bounds the memory of the unread replies instead.

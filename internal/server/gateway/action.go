@@ -50,7 +50,7 @@ func (g *Gateway) HandleActions(runner *action.Runner) {
 			writeBytes(writer, http.StatusOK, []byte(`{"value":`), response.Value, []byte("}\n"))
 		}
 	})
-	g.routeHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	g.routeHandler = g.countHTTPCall(func(writer http.ResponseWriter, request *http.Request) {
 		var failure *protocol.Error
 		if status, err := g.serveHTTPAction(runner, writer, request); err != nil {
 			failure = toClientError(err, false)

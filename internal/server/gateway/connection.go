@@ -302,10 +302,14 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHomes, Homes: rules})
 	}
 	isRefusal := response.Error != nil && response.Timestamp == 0
-	if request.Type == protocol.TypeQuery && !isRefusal && !c.canQueueQueryReply(&response) {
-		c.queueRefusal(request.Type, request.ID, errRepliesUnread) // after a dropped connection, the client would repeat all its queries
-	} else {
+	switch { // after a dropped connection, the client would repeat all its requests
+	case isRefusal || request.Type == protocol.TypeMutation && getPayloadBytes(&response) <= maxSmallReplyBytes || c.canQueueReply(&response):
 		c.queueResponse(&response)
+	case request.Type == protocol.TypeMutation:
+		c.queueRefusal(request.Type, request.ID, errMutationRepliesUnread)
+		isRefusal = true // the client resends the rest of the sequence, as after any error without a timestamp
+	default:
+		c.queueRefusal(request.Type, request.ID, errRepliesUnread)
 	}
 	if request.Sequence == nil {
 		c.queueAnswersAndUnlock(isRefusal)

@@ -103,12 +103,13 @@ type Gateway struct {
 
 	headerMemory, adminMemory *uploadMemory
 
-	files       http.Handler // nil unless HandleFiles was called
-	thrownLog   function.ThrownLog
-	httpServer  *http.Server
-	draining    chan struct{} // closed when Shutdown starts
-	closed      chan struct{} // closed when Shutdown ends
-	streamMoves chan struct{} // each send ends one idle event stream
+	files         http.Handler // nil unless HandleFiles was called
+	thrownLog     function.ThrownLog
+	httpServer    *http.Server
+	httpCallCount atomic.Int64  // see countHTTPCall
+	draining      chan struct{} // closed when Shutdown starts
+	closed        chan struct{} // closed when Shutdown ends
+	streamMoves   chan struct{} // each send ends one idle event stream
 
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
@@ -190,12 +191,14 @@ func (g *Gateway) AnnounceShutdown(delay time.Duration) {
 func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 	close(g.draining)
 	g.httpServer.SetKeepAlivesEnabled(false)
+	drainDeadline := time.Now().Add(drainDuration)
 	g.drainConnections(ctx, drainDuration)
 	// A request leaves the server's usage before its HTTP response is written.
 	writeContext, cancel := context.WithTimeout(ctx, min(drainDuration, closeTimeout))
 	defer cancel()
 	_ = g.httpServer.Shutdown(writeContext) // Close ends what remains
-	_ = g.httpServer.Close()                // fails only if the listener is already closed
+	g.awaitHTTPCalls(ctx, drainDeadline)
+	_ = g.httpServer.Close() // fails only if the listener is already closed
 	for _, c := range g.registry.listConnections() {
 		c.mutex.Lock()
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)

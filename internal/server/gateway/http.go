@@ -139,7 +139,7 @@ func checkHeaderSize(request *http.Request) error {
 
 // HandleCaller adds a route for whoever may call functions.
 func (g *Gateway) HandleCaller(method, path string, handler func(http.ResponseWriter, *http.Request, auth.Principal)) {
-	g.addClientRoute(method, path, func(writer http.ResponseWriter, request *http.Request) {
+	authenticated := func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := g.config.Authenticator.AuthenticateRequest(request)
 		if err == nil {
 			err = g.config.Authenticator.CheckCaller(principal)
@@ -152,7 +152,11 @@ func (g *Gateway) HandleCaller(method, path string, handler func(http.ResponseWr
 			return
 		}
 		handler(writer, request, principal)
-	})
+	}
+	if method == http.MethodPost {
+		authenticated = g.countHTTPCall(authenticated)
+	}
+	g.addClientRoute(method, path, authenticated)
 }
 
 func writeOK(writer http.ResponseWriter, _ *http.Request) {

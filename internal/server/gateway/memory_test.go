@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/batch"
@@ -239,21 +238,6 @@ func TestClosedSubscriptionsOfASharedQueryRetainNothing(t *testing.T) {
 		socket.send(`{"type":"unsubscribe","id":1}`)
 	}
 	waitUntil(t, func() bool { return getLiveBytes()-startBytes < 2<<20 })
-}
-
-func TestUnreadRepliesEndTheirConnection(t *testing.T) {
-	s := startSmallServer(t)
-	// A query can be refused in place of its reply, but a mutation cannot.
-	// All are admitted before the first reply, since a connection at its memory limit refuses new ones and stays open.
-	const mutationCount = 200
-	socket, resume := s.dial(), s.stallKeyA()
-	for id := range mutationCount {
-		socket.send(fmt.Sprintf(`{"type":"mutation","id":%d,"function":"keys:getInMutation","args":{"key":"a"},"requestId":%q}`, id+1, uuid.Must(uuid.NewV7())))
-	}
-	s.waitForUsage(usage{resourceConnections: 1, resourceRequests: mutationCount})
-	resume()
-	s.waitForUsage(usage{})
-	require.Positive(t, s.countDisconnections(string(errorcode.Overloaded)))
 }
 
 func TestHTTPResultsAreCharged(t *testing.T) {

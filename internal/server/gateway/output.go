@@ -19,8 +19,10 @@ const (
 	maxBatchBytes = 64 << 10
 	// maxQueuedBytes bounds the unsent replies of a connection.
 	maxQueuedBytes = 64 << 20
-	// maxQueuedQueryBytes leaves part of maxQueuedBytes to refusals and to the replies of mutations.
+	// maxQueuedQueryBytes leaves part of maxQueuedBytes to refusals and to the small replies of mutations.
 	maxQueuedQueryBytes = maxQueuedBytes * 3 / 4
+	// maxSmallReplyBytes bounds the result of a mutation whose reply is never withheld, since the error in its place is about as large.
+	maxSmallReplyBytes = 256
 	// maxHeaderBytes is the longest header of an unmasked WebSocket frame.
 	maxHeaderBytes = 10
 	// staleChecksPerTimeout bounds how often a connection's dirty subscriptions are visited.
@@ -33,6 +35,9 @@ const (
 
 var errRepliesUnread = function.NewError(errorcode.Overloaded,
 	"this result and the connection's unsent replies exceed %d bytes or the connection's memory; repeat the query after reading them", maxQueuedQueryBytes)
+
+var errMutationRepliesUnread = function.NewError(errorcode.OutcomeUnknown,
+	"this reply and the connection's unsent replies exceed %d bytes or the connection's memory; repeat the request after reading them", maxQueuedQueryBytes)
 
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
@@ -90,8 +95,8 @@ func (c *connection) queueResponse(response *protocol.Response) {
 	}
 }
 
-// canQueueQueryReply accepts a reply of any size unless unsent output precedes it.
-func (c *connection) canQueueQueryReply(reply *protocol.Response) bool {
+// canQueueReply accepts a reply of any size unless unsent output precedes it.
+func (c *connection) canQueueReply(reply *protocol.Response) bool {
 	if c.isClosing { // queueResponse drops the reply, and nothing would release a charge after discardOutput
 		return true
 	}

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
@@ -45,6 +47,48 @@ func TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory(t *testin
 	require.Zero(t, s.countDisconnections(string(errorcode.Overloaded)))
 	replyCount := slow.expectRepliesAndRefusals(queryCount)
 	require.Less(t, replyCount*testValueBytes, testBudgetBytes/2, "the connection's memory and its socket hold the unread replies")
+}
+
+func TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection(t *testing.T) {
+	const mutationCount = 3 * maxQueuedBytes / testValueBytes / 2
+	for name, budgetBytes := range map[string]int{"unsent bytes": budget.DefaultLimitBytes, "memory of the connection": testBudgetBytes} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, newStore(), func(g *Gateway) { g.config.Memory = budget.New(budgetBytes) })
+			s.write("a", formatLargeValue(0))
+			// All are admitted before the first reply, since a connection at its memory limit refuses new ones.
+			slow, resume := s.dial(), s.stallKeyA()
+			requests := map[uint64]string{}
+			for index := range uint64(mutationCount) {
+				requests[index+1] = fmt.Sprintf(`{"type":"mutation","id":%d,"function":"keys:getInMutation","args":{"key":"a"},"requestId":%q}`, index+1, uuid.Must(uuid.NewV7()))
+				slow.send(requests[index+1])
+			}
+			s.waitForUsage(usage{resourceConnections: 1, resourceRequests: mutationCount})
+			resume()
+			waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 0 })
+			require.Zero(t, s.countDisconnections(string(errorcode.Overloaded))+s.countDisconnections("slow_reader"))
+
+			var withheldID uint64
+			replyCount := 0
+			for answerCount := 0; answerCount < mutationCount; {
+				response, err := slow.receive()
+				require.NoError(t, err)
+				switch response.Type {
+				case protocol.TypeReply:
+					answerCount, replyCount = answerCount+1, replyCount+1
+				case protocol.TypeError:
+					require.True(t, response.Error.IsRetryable)
+					if answerCount++; strings.Contains(response.Error.Message, "unsent replies") {
+						require.Equal(t, errorcode.OutcomeUnknown, response.Error.Code)
+						withheldID = response.ID
+					}
+				}
+			}
+			require.Less(t, replyCount*testValueBytes, min(maxQueuedBytes, budgetBytes/2), "the connection's memory and its socket hold the unread replies")
+			require.NotZero(t, withheldID)
+			slow.send(requests[withheldID])
+			slow.expectReply(int(withheldID), formatLargeValue(0))
+		})
+	}
 }
 
 func TestQueryThatOutlastsABlockedConnectionLeavesNoCharge(t *testing.T) {

@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestShutdownWaitsForAnHTTPResponseThatIsBeingWritten(t *testing.T) {
@@ -31,23 +31,18 @@ func TestShutdownWaitsForAnHTTPResponseThatIsBeingWritten(t *testing.T) {
 	<-s.closed
 }
 
-// The handler stands for the write of a large response to a slow reader, which ends within the drain.
-func TestKnownIssueShutdownCutsOffASlowResponse(t *testing.T) {
-	const drainDuration = time.Minute
-	s := startServer(t, newStore(), func(g *Gateway) {
-		g.routes.HandleFunc("/slow", func(writer http.ResponseWriter, request *http.Request) {
-			go g.Shutdown(context.Background(), drainDuration)
-			select {
-			case <-time.After(drainDuration / 2):
-				writer.WriteHeader(http.StatusNoContent)
-			case <-request.Context().Done():
-			}
-		})
-	})
-	response, violation := http.DefaultClient.Do(s.newRequest(http.MethodPost, "/slow", ""))
-	if violation == nil {
-		require.NoError(t, response.Body.Close())
-	}
+func TestShutdownWaitsForASlowReaderOfAnHTTPResponse(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 16 << 20 // more than the buffers of the sockets
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.DrainGrace = 0 })
+	s.write("a", `"`+strings.Repeat("x", valueBytes)+`"`)
+	response, err := http.DefaultClient.Do(s.newRequest(http.MethodPost, "/v1/query", `{"function":"keys:get","args":{"key":"a"}}`))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	go s.Shutdown(context.Background(), time.Hour)
+	time.Sleep(2 * closeTimeout) // the reader's pause
+	byteCount, err := io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.Greater(t, byteCount, int64(valueBytes))
 	<-s.closed
-	knownissue.ExpectFailure(t, violation)
 }
