@@ -152,3 +152,4 @@ A model that did not write the change compared each with its predecessor.
 | `TestUnreadRepliesEndTheirConnection` | Replaced by `TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection`, since the disconnect was the bug | Bounds the same memory, and also retries |
 | `TestFailureOfACallWithoutAwaitFailsTheActionUnlessItIsHandled` | Its endless loop without `await` [now runs on](bugs/action-drops-unawaited-callback.md) | Moved to two tests, as an ignored function and as the loser of a race |
 | `TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite` | It expected that a row which awaits its rewrite is [absent](bugs/row-absent-during-extension.md) | Stricter |
+| `TestQueryThatWouldIgnoreAConditionFailsTheRun` | One case [equals a valid filter](filter-operators.md#what-remains) that is now accepted | Weaker for that case, which is an expected failure |

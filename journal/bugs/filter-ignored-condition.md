@@ -11,5 +11,5 @@
 - **Corrections,** after an independent review: The first version refused `q.eq(argument, "all")` if the caller's argument named a field, and any range that was built
   but not chosen. The name must now be a literal, unless the filter has no `q.field`, and an unused range is refused only if it could have been
   added to the result. Most operators on a field fail at the conversion; [filter-operator-on-field.md](filter-operator-on-field.md) has the others.
-- **Open:** `if (!condition) condition = fallback` behaves exactly as `a || b` does, and is refused although it is valid (`TestKnownIssueDefaultConditionOfAFilterIsRefused`). `??` works.
+- **Replaced:** Most of these probes refused valid programs, and gave way to [an analysis of the code](../filter-operators.md).
 - **Test:** `TestQueryThatWouldIgnoreAConditionFailsTheRun`.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestUnknownOptionsOfBuildersFailTheDeploy(t *testing.T) {
@@ -110,7 +108,7 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); q.lt("rate", 2); return q })`, "drops a condition"},
 		{`withIndex("by_depot", (q) => { q = q.eq("depot", "north"); q.gt("rate", 1); return q.lte("rate", 2) })`, "drops a condition"},
 		{`filter((q) => q.and(isCheap(q), q.eq("depot", "north")))`, "the first names a field"},
-		{`filter((q) => q.eq("dep" + "ot".repeat(1), "north"))`, "the first names a field"},
+		{`filter((q) => q.eq("dep" + "ot".repeat(1), ["north"][0]))`, "the first names a field"},
 		{`filter((q) => q.and(isCheap(q), q.field("depot") !== "north"))`, fieldRefusal},
 		{`filter((q) => q.and(isCheap(q), db.name === q.field("depot")))`, fieldRefusal},
 		{"filter((q) => q.and(isCheap(q), q.eq(\n'depot',\n'north',\n)))", "the first names a field"},
@@ -168,17 +166,6 @@ func TestQueryThatWouldIgnoreAConditionFailsTheRun(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDefaultConditionOfAFilterIsRefused(t *testing.T) {
-	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
-		export const list = query(({ db }) => db.query("loads").filter((q) => {
-			let condition;
-			if (db) condition = q.eq(q.field("depot"), "north");
-			if (!condition) condition = q.eq(q.field("depot"), "south");
-			return condition;
-		}).collect());`)
-	knownissue.ExpectFailure(t, checkListQuery(t, app))
-}
-
 // checkListQuery seeds app, and returns the error of its query.
 func checkListQuery(t *testing.T, app *testApp) error {
 	t.Helper()
@@ -189,62 +176,6 @@ func checkListQuery(t *testing.T, app *testApp) error {
 		return errors.New(outcome.Thrown.Message)
 	}
 	return nil
-}
-
-// checkRowCount applies selection to a table of one row, and returns an error unless the run fails or counts expectedCount rows.
-func checkRowCount(t *testing.T, selection, expectedCount string) error {
-	t.Helper()
-	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
-		export const count = query(async ({ db }) => (await db.query("loads").`+selection+`.collect()).length);`)
-	return checkCountQuery(t, app, expectedCount)
-}
-
-func checkCountQuery(t *testing.T, app *testApp, expectedCount string) error {
-	t.Helper()
-	app.requireValue("app:seed", "{}")
-	outcome, err := app.run("app:count", "{}")
-	require.NoError(t, err)
-	if outcome.Thrown == nil && string(outcome.Value) != expectedCount {
-		return fmt.Errorf("the query selected %s rows, expected %s or an error", outcome.Value, expectedCount)
-	}
-	return nil
-}
-
-func TestKnownIssueDefaultOfAChosenFieldIsRefused(t *testing.T) {
-	app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
-		export const list = query(({ db }) => db.query("loads").filter((q) => {
-			const chosenField = db ? q.field("truck") : undefined;
-			return q.eq(q.field("depot"), chosenField ?? "north");
-		}).collect());`)
-	knownissue.ExpectFailure(t, checkListQuery(t, app))
-}
-
-func TestKnownIssueComputedFieldNameIsAConstant(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRowCount(t,
-		`filter((q) => q.and(q.gt(q.field("rate"), 0), ...Object.entries({ depot: "north" }).map(([name, value]) => q.neq(name, value))))`, "0"))
-}
-
-func TestKnownIssueStrictComparisonOfAUsedFieldIsConstant(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRowCount(t,
-		`filter((q) => { const depot = q.field("depot"); return q.and(q.neq(depot, "south"), depot !== "north") })`, "0"))
-}
-
-func TestKnownIssueTruthOfAUsedFieldIsConstant(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRowCount(t,
-		`filter((q) => { const truck = q.field("truck"); return q.and(truck ? q.neq(truck, "t1") : false) })`, "0"))
-}
-
-func TestKnownIssueOrOfRangesIgnoresTheSecond(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRowCount(t, `withIndex("by_depot", (q) => q.eq("depot", "south") || q.eq("depot", "north"))`, "1"))
-}
-
-func TestKnownIssueStrictComparisonInAHelperIsConstant(t *testing.T) {
-	app := newTestApp(t, `export const seed = mutation(async ({ db }) => {
-			for (let rate = 10; rate < 30; rate++) await db.insert("loads", { id: "a" + rate, depot: "north", rate });
-		});
-		const isNotLast = (q) => q.field("rate") !== 29;
-		export const count = query(async ({ db }) => (await db.query("loads").filter((q) => q.and(isNotLast(q))).collect()).length);`)
-	knownissue.ExpectFailure(t, checkCountQuery(t, app, "19"))
 }
 
 func TestUnusedFieldMayLeadIntoAnArray(t *testing.T) {
@@ -267,18 +198,4 @@ func TestFilterThatMemoizesFieldsIsNotCalledForEachRow(t *testing.T) {
 			if (callCount > 10) throw new Error(callCount + " calls");
 		});`)
 	require.NoError(t, checkListQuery(t, app))
-}
-
-func TestKnownIssueValidFilterIsRefused(t *testing.T) {
-	for name, predicate := range map[string]string{
-		"default parameter": `((field = q.field("depot")) => q.eq(field, "t1"))(q.field("truck"))`,
-		"single condition":  `((list) => (list.length === 1 ? list[0] : q.and(...list)))([q.eq(q.field("rate"), 1), false].filter(Boolean))`,
-		"value names field": `((view) => q.neq(view, "selected"))(["depot"][0])`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			app := newTestApp(t, `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", depot: "north", rate: 1 }));
-				export const list = query(({ db }) => db.query("loads").filter((q) => `+predicate+`).collect());`)
-			knownissue.ExpectFailure(t, checkListQuery(t, app))
-		})
-	}
 }

@@ -146,20 +146,6 @@ func (i *instance) checkFieldPath(arguments []quickjs.Value) (quickjs.Value, err
 		"so use filter((row) => ...) for the elements of an array", source.Name, strings.Join(names, ".")))
 }
 
-// hasFieldPath takes the arguments of checkFieldPath, and returns whether that accepts them.
-func (i *instance) hasFieldPath(arguments []quickjs.Value) (quickjs.Value, error) {
-	source, err := i.findTable(arguments[0])
-	path, _ := i.vm.GetString(arguments[1])
-	return quickjs.NewBoolean(err == nil && hasPath(source, strings.Split(path, "."))), err
-}
-
-// isLiteralArgument takes a string, and returns whether the innermost running call in the app's code has it as a literal first argument.
-func (i *instance) isLiteralArgument(arguments []quickjs.Value) (quickjs.Value, error) {
-	text, _ := i.vm.GetString(arguments[0])
-	source := strings.TrimLeft(strings.TrimPrefix(i.vm.GetSourceAtCall(moduleFileName), "("), " \n")
-	return quickjs.NewBoolean(strings.HasPrefix(source, `"`+text+`",`) || strings.HasPrefix(source, "`"+text+"`,")), nil
-}
-
 func hasPath(source *schema.Table, names []string) bool {
 	column := source.FindColumn(names[0])
 	return column != nil && canHavePath(column.Validator, names[1:])

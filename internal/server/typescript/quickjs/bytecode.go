@@ -40,7 +40,7 @@ func findLabels(code []instruction) map[label]int {
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
 func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef, supportsBigInt bool) bool {
-	output := assembler{vm: vm, parser: parser, supportsBigInt: supportsBigInt}
+	output := assembler{vm: vm, parser: parser, supportsBigInt: supportsBigInt, operandUses: vm.findOperandUses(root)}
 	output.correctFunction(root)
 	engine.Xjs_free(vm.tls, vm.context, output.sourceCopy)
 	return !output.hasFailed
@@ -57,6 +57,7 @@ type assembler struct {
 	hasFailed bool          // with a pending exception
 
 	supportsBigInt bool
+	operandUses    map[*engine.TJSFunctionDef]map[int]OperandUse
 	parsedBodies   []parsedBody // not yet erased, in the order of their parses
 	sourceCopy     uintptr      // the input of parser once eraseNestedBodies has changed it, or 0
 }
@@ -68,6 +69,9 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	}
 	a.function = function
 	a.decodeFunction()
+	if a.operandUses[function] != nil {
+		a.rewriteFunction(insertOperandChecks)
+	}
 	// The pattern of a rest parameter is not counted as an argument, but the parser adds it to the function's length.
 	function.Fdefined_arg_count = min(function.Fdefined_arg_count, function.Farg_count)
 	if function.Farg_count > 0 && function.Fhas_simple_parameter_list == 0 || a.hasOpcode[engine.EOP_rest] {

@@ -29,6 +29,11 @@ func callHostFunction(tls *libc.TLS, context uintptr, _ engine.TJSValue, _ int32
 	function := getVM(context).hostFunctions[index]
 	// The engine pads the arguments with undefined up to the declared count.
 	result, err := function.implementation(getSlice[Value](arguments, function.parameterCount))
+	return convertHostResult(tls, context, result, err)
+}
+
+// convertHostResult returns, throws or ends the run, as the results of a HostFunction ask.
+func convertHostResult(tls *libc.TLS, context uintptr, result Value, err error) engine.TJSValue {
 	if err == nil {
 		return result.retain().toEngine()
 	}

@@ -18,7 +18,7 @@ func (vm *VM) installHook() {
 }
 
 // emitHookCall passes the top operandCount values of the stack, 1 or 2, then names, whose references it takes over, and last
-// operation: a literalOperation, or the opcode of a comparison.
+// operation: a literalOperation, the opcode of a comparison, or an OperandUse plus firstOperandOperation.
 func (a *assembler) emitHookCall(operation uint32, operandCount int, names ...engine.TJSAtom) {
 	a.emitVariableAccess(engine.EOP_scope_get_var, hookKey, 0)
 	a.emit([...]byte{1: engine.EOP_swap, 2: engine.EOP_rot3r}[operandCount])
@@ -32,6 +32,9 @@ func (a *assembler) emitHookCall(operation uint32, operandCount int, names ...en
 func callHook(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, argumentCount int32, address uintptr, _ int32) engine.TJSValue {
 	arguments := getSlice[Value](address, int(argumentCount))
 	operation := uint32(arguments[argumentCount-1].bits)
+	if operation >= firstOperandOperation {
+		return convertHostResult(tls, context, Undefined, getVM(context).checkOperands(OperandUse(operation-firstOperandOperation), arguments[:2]))
+	}
 	if operation >= engine.EOP_lt {
 		return compareValues(tls, context, arguments, engine.TOPCodeEnum(operation))
 	}

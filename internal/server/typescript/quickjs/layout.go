@@ -323,6 +323,11 @@ func getCodeUnits(address uintptr) (narrow []byte, wide []uint16) {
 	return getBytes(content, length), nil
 }
 
+// IsInterned reports whether v is a string that a literal or the name of a property has produced, and not data or a concatenation.
+func (v Value) IsInterned() bool {
+	return v.tag == engine.EJS_TAG_STRING && at[engine.TJSString](v.getAddress()).F__ccgo4>>atomTypeShift != 0
+}
+
 // getAtomString returns the address of the string of an atom that is not an integer.
 func (vm *VM) getAtomString(atom Atom) (address uintptr, isSymbol bool) {
 	address = getSlice[uintptr](at[engine.TJSRuntime](vm.runtime).Fatom_array, int(atom)+1)[atom]

@@ -71,6 +71,7 @@ type VM struct {
 	checkUndefinedVariable func(name string) error
 	lazySource             LazySource
 	asyncState
+	operandWatch
 	moduleSources map[Atom]*moduleSource // by file name
 	hostFunctions []hostFunction
 	copyGroups    copyGroupCache

@@ -1,38 +1,62 @@
 import type { Expression, FilterBuilder } from "../database.js";
 import { refuse, refuseExtraArguments } from "../options.js";
+import type { Host } from "./host.js";
+import {
+  refuseFieldOperator,
+  refuseTestedCondition,
+  USE_IN_COMPARISON,
+  USE_IN_DEFAULT,
+  USE_IN_JOIN,
+  USE_IN_OPEN_COMPARISON,
+  USE_IN_TEST,
+} from "./operands.js";
 
 /** The fields of the filtered table. */
 export interface FieldPaths {
-  /** Fails the run unless `hasPath(path)`. */
+  /** Fails the run unless a row can have a value at `path`. */
   checkPath(path: string): void;
-  hasPath(path: string): boolean;
-  /** Reports whether the running call of the app's code has `path` as a string literal in its first argument. */
-  isLiteral(path: string): boolean;
+  classifyConstant(text: string): ReturnType<Host["classifyConstant"]>;
 }
 
 export type Predicate = (subject: any) => unknown;
-export type Replacement = (expression: RowExpression<unknown>) => unknown;
-
-export const OPERATOR_REFUSAL =
-  "filter: an operator of JavaScript, such as === or ??, cannot read q.field(); use q.eq() and the like, or filter((row) => ...)";
 
 export class RowExpression<T> implements Expression<T> {
   isUsed = false;
+  /** What the operators of JavaScript have taken for granted about the value of this field. The run fails at a row that refutes one. */
+  assumptions: ((value: unknown) => boolean)[] | undefined;
 
-  /** `expressionIndex` counts the earlier expressions of its build. `key` is the path of a field, or else counts the earlier conditions. */
+  /** `expressionIndex` counts the earlier expressions of its build. */
   constructor(
-    readonly evaluate: (row: any, acceptsArray?: boolean) => T,
+    readonly evaluate: (row: any) => T,
     readonly expressionIndex: number,
-    readonly key: string | number,
+    readonly isField: boolean,
   ) {}
 
-  [Symbol.toPrimitive](): never {
-    return refuse(OPERATOR_REFUSAL);
+  /** JavaScript takes an expression as true, as present, and as unequal to `other`. */
+  checkUse(use: number, other: unknown): void {
+    const isTest = use === USE_IN_JOIN || use === USE_IN_TEST;
+    if (!this.isField) {
+      if (isTest || (use === USE_IN_COMPARISON && typeof other === "boolean")) refuseTestedCondition();
+    } else if (isTest) {
+      this.addAssumption(Boolean);
+    } else if (use === USE_IN_DEFAULT) {
+      this.addAssumption((value) => value !== undefined && value !== null);
+    } else if (other instanceof RowExpression) {
+      // A valid predicate compares two fields to learn which it has chosen.
+    } else if (use === USE_IN_COMPARISON) {
+      this.addAssumption((value) => this.isUsed && (value ?? null) !== (other ?? null));
+    } else if (use === USE_IN_OPEN_COMPARISON && (typeof other === "string" || typeof other === "number")) {
+      this.addAssumption((value) => value !== other); // other constants stand for the absence of an expression
+    }
   }
-}
 
-export function isField(operand: unknown): boolean {
-  return operand instanceof RowExpression && typeof operand.key === "string";
+  private addAssumption(holds: (value: unknown) => boolean): void {
+    (this.assumptions ??= []).push(holds);
+  }
+
+  [Symbol.toPrimitive](): never {
+    return refuseFieldOperator();
+  }
 }
 
 function evaluate(operand: unknown, row: unknown): any {
@@ -54,11 +78,10 @@ function compare(left: any, right: any): number {
   return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
-/** Returns undefined if a field on the way is absent, or is not an object. With `acceptsArray` it returns an array on the way. */
-function readPath(row: unknown, names: string[], acceptsArray = false): any {
+/** Returns undefined if a field on the way is absent, or is not an object. */
+function readPath(row: unknown, names: string[]): any {
   let value: any = row;
   for (const name of names) {
-    if (Array.isArray(value) && acceptsArray) return value;
     if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
     if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
     value = value[name];
@@ -77,15 +100,13 @@ export class ExpressionBuild {
   readonly expressions: RowExpression<unknown>[] = [];
   /** Each operand, and then the result of the predicate. */
   readonly operands: unknown[] = [];
-  readonly fields: RowExpression<unknown>[] = [];
-  readonly conditions: RowExpression<unknown>[] = [];
-  /** The name of a comparison of two constants, the first of which is the path of a field. */
-  pathComparison: string | undefined;
+  /** The name of a comparison whose first constant may be meant as the path of a field. */
+  doubtfulComparison: string | undefined;
 
-  /** With `replace`, the build is a probe: the predicate gets the result of `replace` for each expression. */
+  /** With `original`, the build is a probe: the predicate gets false for each expression that `original` has not used. */
   constructor(
     readonly paths: FieldPaths,
-    readonly replace?: Replacement,
+    readonly original?: ExpressionBuild,
   ) {}
 
   /** Returns undefined if `predicate` throws. */
@@ -111,16 +132,15 @@ export class ExpressionBuild {
     if (operand instanceof RowExpression) operand.isUsed = true;
   }
 
-  private addExpression(evaluateRow: RowExpression<unknown>["evaluate"], path?: string): any {
-    const expression = new RowExpression(evaluateRow, this.expressions.length, path ?? this.conditions.length);
+  private addExpression(evaluateRow: (row: any) => unknown, isField = false): any {
+    const expression = new RowExpression(evaluateRow, this.expressions.length, isField);
     this.expressions.push(expression);
-    (path === undefined ? this.conditions : this.fields).push(expression);
-    return this.replace ? this.replace(expression) : expression;
+    return !this.original || this.original.expressions[expression.expressionIndex]?.isUsed ? expression : false;
   }
 
   private addOperands(name: string, operands: unknown[]): void {
     for (const operand of operands) {
-      if (!this.replace && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
+      if (!this.original && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
         refuse(`filter: an operand of ${name}() must be a condition or a boolean; spread an array, as in or(...list)`);
       }
       this.recordOperand(operand);
@@ -132,9 +152,10 @@ export class ExpressionBuild {
       refuseExtraArguments(name, extra);
       this.recordOperand(left);
       this.recordOperand(right);
-      if (!this.replace && typeof left === "string" && !(right instanceof RowExpression) && this.paths.hasPath(left)) {
-        if (this.paths.isLiteral(left)) refusePathComparison(name); // a caller's argument may equal the name of a field
-        this.pathComparison ??= name;
+      if (!this.original && typeof left === "string" && !(right instanceof RowExpression)) {
+        const meaning = this.paths.classifyConstant(left);
+        if (meaning === "path") refusePathComparison(name);
+        if (meaning === "doubtful") this.doubtfulComparison ??= name;
       }
       return this.addExpression((row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
     };
@@ -144,9 +165,9 @@ export class ExpressionBuild {
     return {
       field: (path, ...extra: []) => {
         refuseExtraArguments("field", extra);
-        if (!this.replace) this.paths.checkPath(path);
+        if (!this.original) this.paths.checkPath(path);
         const names = path.split(".");
-        return this.addExpression((row, acceptsArray) => readPath(row, names, acceptsArray), path);
+        return this.addExpression((row) => readPath(row, names), true);
       },
       eq: this.createComparison("eq", (order) => order === 0),
       neq: this.createComparison("neq", (order) => order !== 0),

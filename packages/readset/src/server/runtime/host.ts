@@ -22,10 +22,11 @@ export type Selection = [
 export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost {
   /** Fails the run unless a row of `table` can have a value at `path`, whose names are separated by dots. */
   checkFieldPath(table: string, path: string): void;
-  /** Reports whether `checkFieldPath` accepts `path`. */
-  hasFieldPath(table: string, path: string): boolean;
-  /** Reports whether the first argument of the innermost running call in the app's code is `text` as a string literal. */
-  isLiteralArgument(text: string): boolean;
+  /**
+   * Tells whether `text`, the first of two constants that the innermost running call in the app's code compares, is meant as the
+   * path of a field of `table`. The result is "doubtful" if only a filter without any field would be a mistake.
+   */
+  classifyConstant(table: string, text: string): "path" | "doubtful" | undefined;
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;

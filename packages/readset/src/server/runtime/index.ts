@@ -16,6 +16,7 @@ import { createScheduler, getFunctionName } from "./scheduler.js";
 
 export { refuseBigInts } from "./globals.js";
 export { installProcess } from "./platform.js";
+export { checkOperand } from "./query.js";
 export { copyFields, copyKey, stringify } from "./values.js";
 export { refuseExtraArguments };
 

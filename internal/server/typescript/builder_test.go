@@ -1,0 +1,154 @@
+package typescript
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
+)
+
+// selectRows returns for each selection the ids of its rows as a JSON string, or the message of its error. The selections see these arguments.
+func selectRows(t *testing.T, selections ...string) (results []string) {
+	const arguments = `{"yes": true, "no": false, "name": "depot", "value": "north"}`
+	source := `const isNorth = (q) => q.eq(q.field("depot"), "north"), isCheap = (q) => q.lt(q.field("rate"), 2);
+		const findTruck = (q, isChosen) => isChosen ? q.field("truck") : undefined;
+		function chooseCondition(q, isFirst) { if (isFirst) return isNorth(q); else return isCheap(q); }
+		export const seed = mutation(({ db }) => Promise.all([["a", "north", 1], ["b", "north", 2, "t1"], ["c", "south", 1]]
+			.map(([id, depot, rate, truck]) => db.insert("loads", { id, depot, rate, truck }))));
+		const args = { yes: v.boolean(), no: v.boolean(), name: v.string(), value: v.string() };`
+	for index, selection := range selections {
+		source += fmt.Sprintf(`export const list%d = query({ args, handler: async ({ db }, { yes, no, name, value }) => {
+			try { return (await db.query("loads").%s.collect()).map(({ id }) => id).join("") } catch {}
+		} });`, index, selection)
+	}
+	app := newTestApp(t, source)
+	app.requireValue("app:seed", "{}")
+	for index := range selections {
+		outcome, err := app.run(fmt.Sprint("app:list", index), arguments)
+		require.NoError(t, err)
+		if outcome.Thrown != nil {
+			outcome.Value = []byte(outcome.Thrown.Message)
+		}
+		results = append(results, string(outcome.Value))
+	}
+	return results
+}
+
+// checkSelections takes pairs of a selection and a part of its result.
+func checkSelections(t *testing.T, cases [][2]string) {
+	t.Parallel()
+	var selections []string
+	for _, testCase := range cases {
+		selections = append(selections, testCase[0])
+	}
+	for index, result := range selectRows(t, selections...) {
+		assert.Contains(t, result, cases[index][1], cases[index][0])
+	}
+}
+
+func TestOperatorThatWouldMisreadAnExpressionFailsTheRun(t *testing.T) {
+	const conditionRefusal, fieldRefusal, pathRefusal = "cannot read a condition", "cannot read q.field()", "the first names a field"
+	checkSelections(t, [][2]string{
+		{`filter((q) => { const depot = q.field("depot"); return q.and(q.neq(depot, "south"), depot !== "north") })`, fieldRefusal},
+		{`filter((q) => { const differs = (field, constant) => field !== constant; return q.and(differs(q.field("depot"), "south")) })`, fieldRefusal},
+		{`filter((q) => { const truck = findTruck(q, yes); return q.and(q.neq(truck, ""), truck !== "t1") })`, fieldRefusal},
+		{`filter((q) => { const truck = q.field("truck"); return q.and(truck !== undefined, q.neq(truck, "")) })`, fieldRefusal},
+		{`filter((q) => { const truck = q.field("truck"); return q.and(truck ? q.neq(truck, "t1") : false) })`, fieldRefusal},
+		{`filter((q) => { const truck = q.field("truck"); if (!truck) return q.or(); return q.neq(truck, "t1") })`, fieldRefusal},
+		{`filter((q) => { switch (q.field("depot")) { case "north": return isCheap(q); default: return q.or() } })`, fieldRefusal},
+		{`filter((q) => q.and(isCheap(q), q.field("depot") === q.field("truck")))`, conditionRefusal},
+		{`filter((q) => q.and(isCheap(q), q.eq(q.field("rate"), 1) === true))`, conditionRefusal},
+		{`filter((q) => chooseCondition(q, yes) || isCheap(q))`, conditionRefusal},
+		{`filter((q) => q.or(...[isNorth(q)]) || isCheap(q))`, conditionRefusal},
+		{`filter(({ eq: equals, field }) => equals(field("rate"), 1) || equals(field("rate"), 2))`, conditionRefusal},
+		{`filter((q) => { const { eq, field } = q; return eq(field("rate"), 1) || eq(field("rate"), 2) })`, conditionRefusal},
+		{`filter((q) => { let any = false; for (const rate of [1, 2]) any ||= q.eq(q.field("rate"), rate); return any })`, conditionRefusal},
+		{`filter((q) => [1, 2].map((rate) => q.eq(q.field("rate"), rate)).reduce((any, next) => any || next))`, conditionRefusal},
+		{`filter((q) => { const list = [isNorth(q), isCheap(q)]; return list.reduce((any, next) => any || next, false) })`, conditionRefusal},
+		{`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a && by.b })`, conditionRefusal},
+		{`filter((q) => q.and(isCheap(q), [1, 2].every((rate) => q.eq(q.field("rate"), rate))))`, conditionRefusal},
+		{`filter((q) => q.and(isCheap(q), ...Object.entries({ depot: "north" }).map(([path, value]) => q.neq(path, value))))`, pathRefusal},
+		{`filter((q) => q.and(isCheap(q), ...Object.entries({ [name]: value }).map(([path, value]) => q.eq(path, value))))`, pathRefusal},
+		{`filter((q) => q.and(isCheap(q), ...["truck"].map((path) => q.neq(path, undefined))))`, pathRefusal},
+		{`filter((q) => q.eq(name, value))`, pathRefusal},
+		{`withIndex("by_depot", (q) => q.eq("depot", "south") || q.eq("depot", "north"))`, "cannot join ranges"},
+		{`withIndex("by_depot", (q) => { const inDepot = (depot) => q.eq("depot", depot); return inDepot("south") || inDepot("north") })`, "cannot join ranges"},
+		{`withIndex("by_depot", (q) => { const narrow = (range) => range.eq("depot", "north"); narrow(q); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { yes && q.eq("depot", "north"); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { ["north"].forEach((depot) => q.eq("depot", depot)); return q })`, "drops a condition"},
+	})
+}
+
+func TestPredicateMayTestWhetherItHasAnExpression(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => { let condition; if (yes) condition = isNorth(q); if (!condition) condition = isCheap(q); return condition })`, `"ab"`},
+		{`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, `"ab"`},
+		{`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, `"ab"`},
+		{`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] || byName.rate })`, `"ab"`},
+		{`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? "north"))`, `"abc"`},
+		{`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), undefined))`, `"ac"`},
+		{`filter((q) => { const truck = findTruck(q, yes); return truck === undefined ? isCheap(q) : q.eq(truck, "t1") })`, `"b"`},
+		{`filter((q) => ((field = q.field("depot")) => q.eq(field, "t1"))(q.field("truck")))`, `"b"`},
+		{`filter((q) => { const depot = q.field("depot"), chosen = yes ? q.field("truck") : depot; return q.eq(chosen, chosen === depot ? value : "t1") })`, `"b"`},
+		{`filter((q) => { const chosen = yes ? q.field("truck") : "none"; return chosen === "none" ? isCheap(q) : q.eq(chosen, "t1") })`, `"b"`},
+		{`filter((q) => ((list) => (list.length === 1 ? list[0] : q.and(...list)))([isNorth(q), no && isCheap(q)].filter(Boolean)))`, `"ab"`},
+		{`filter((q) => { const list = [yes && isNorth(q)].filter(Boolean); return list.length > 0 ? q.and(...list) : isCheap(q) })`, `"ab"`},
+		{`filter((q) => { let all; for (const next of [isNorth(q), isCheap(q)]) all = all ? q.and(all, next) : next; return all })`, `"a"`},
+		{`filter((q) => { let any = false; for (const id of "ac") { const next = q.eq(q.field("id"), id); any = any ? q.or(any, next) : next } return any })`, `"ac"`},
+		{`filter((q) => [isNorth(q), isCheap(q)].reduce((all, next) => (all ? q.and(all, next) : next)))`, `"a"`},
+		{`filter((q) => [no ? isNorth(q) : undefined, isCheap(q)].reduce((all, next) => (all && next ? q.and(all, next) : all || next)))`, `"ac"`},
+		{`filter((q) => { const list = [], add = (condition) => condition && list.push(condition); add(isNorth(q)); return q.and(...list) })`, `"ab"`},
+		{`filter((q) => { const first = chooseCondition(q, yes); return first ? q.and(first, isCheap(q)) : isCheap(q) })`, `"a"`},
+		{`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`, `"ac"`},
+		{`filter((q) => q.neq(name, "selected"))`, `"abc"`},
+		{`filter((q) => q.neq(["depot"][0], "selected"))`, `"abc"`},
+		{`filter((q) => q.or(q.eq(name, value), isCheap(q)))`, `"ac"`},
+		{`filter((row) => ((number) => number.gt(1) || number.eq(0))({ gt: (bound) => row.rate > bound && {}, eq: () => false }))`, `"b"`},
+		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, `"c"`},
+		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), cheap = north.lt("rate", 2); return no ? cheap : north })`, `"ab"`},
+		{`withIndex("by_depot", (q) => { ["south"].forEach((depot) => (q = q.eq("depot", depot))); return q })`, `"c"`},
+		{`withIndex("by_depot", (q) => { const narrow = (depot) => (q = q.eq("depot", depot)); narrow("south"); return q })`, `"c"`},
+	})
+}
+
+func TestComparisonInAHelperFailsAtAnyRow(t *testing.T) {
+	app := newTestApp(t, `export const seed = mutation(async ({ db }) => {
+			for (let rate = 10; rate < 50; rate++) await db.insert("loads", { id: "a" + rate, depot: "north", rate });
+		});
+		const isNotLast = (field) => field !== 49;
+		export const list = query(({ db }) => db.query("loads").filter((q) => q.and(isNotLast(q.field("rate")))).collect());`)
+	require.ErrorContains(t, checkListQuery(t, app), "cannot read q.field()")
+}
+
+// Each differs only in its intent from a predicate of TestPredicateMayTestWhetherItHasAnExpression.
+func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
+	for selection, expected := range map[string]string{
+		`filter((q) => q.eq(name, "north"))`:                                                        `"ab"`,
+		`filter((q) => q.and(q.eq(name, value), isCheap(q)))`:                                       `"a"`,
+		`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a || by.b })`:       `"abc"`,
+		`filter((q) => { const either = (a, b) => a || b; return either(isNorth(q), isCheap(q)) })`: `"abc"`,
+	} {
+		var violation error
+		if result := selectRows(t, selection)[0]; result[0] == '"' && result != expected {
+			violation = fmt.Errorf("%s selected the rows %s, expected %s or an error", selection, result, expected)
+		}
+		knownissue.ExpectFailure(t, violation)
+	}
+}
+
+// Each differs only in its intent from a mistake of TestOperatorThatWouldMisreadAnExpressionFailsTheRun.
+func TestKnownIssueRedundantDefaultOfAConditionIsRefused(t *testing.T) {
+	for _, result := range selectRows(t,
+		`filter((q) => chooseCondition(q, yes) || true)`,
+		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`,
+	) {
+		var violation error
+		if result != `"ab"` {
+			violation = fmt.Errorf(`the result is %s, expected "ab"`, result)
+		}
+		knownissue.ExpectFailure(t, violation)
+	}
+}

@@ -1,0 +1,346 @@
+package quickjs
+
+import (
+	"encoding/binary"
+	"slices"
+
+	engine "modernc.org/libquickjs"
+)
+
+// This file builds the data flow graph of a parsed module, for operands.go. The graph ignores the order of assignments, and has no
+// properties: whatever it does not follow is the unknown node.
+
+type nodeType uint8
+
+const (
+	unknownNode   nodeType = iota
+	booleanNode            // a literal
+	functionNode           // a literal
+	memberNode             // the property name of subject
+	callNode               // a call of subject with arguments
+	unionNode              // any of sources: a variable, the results of a function, or the value at a label
+	listNode               // an array literal, whose elements are sources
+	parameterNode          // any of sources, or what a caller passes
+)
+
+// flowNode stands for the values of an expression or a variable.
+type flowNode struct {
+	nodeType  nodeType
+	name      engine.TJSAtom // of a memberNode or a variable
+	subject   *flowNode
+	arguments []*flowNode
+	sources   []*flowNode
+	function  *flowFunction // of a functionNode
+	// isRetained means that an instruction stores the value or passes it on, other than by returning it.
+	isRetained bool
+
+	origins origins // see operands.go
+	targets []*flowNode
+}
+
+type flowFunction struct {
+	literal, results *flowNode
+	parameters       []*flowNode
+	// isReducer and ignoresResults are set for a callback of reduce and of forEach.
+	isReducer, ignoresResults bool
+}
+
+// operandSite is an instruction that tests, compares or drops its operands, of which left may be nil.
+type operandSite struct {
+	definition  *engine.TJSFunctionDef
+	index       int
+	opcode      byte
+	followsDup  bool
+	left, right *flowNode
+}
+
+type variableKey struct {
+	definition *engine.TJSFunctionDef
+	scope      int32
+	name       engine.TJSAtom
+}
+
+type flowGraph struct {
+	unknown    *flowNode
+	isFollowed func(name engine.TJSAtom) bool // the properties that get a memberNode
+	nodes      []*flowNode                    // all but unknown
+	sites      []operandSite
+	functions  map[*engine.TJSFunctionDef]*flowFunction
+	variables  map[variableKey]*flowNode
+	code       []instruction // of the function that is being traced
+}
+
+func newFlowGraph(root *engine.TJSFunctionDef, isFollowed func(name engine.TJSAtom) bool) *flowGraph {
+	g := &flowGraph{unknown: &flowNode{}, isFollowed: isFollowed, functions: map[*engine.TJSFunctionDef]*flowFunction{}, variables: map[variableKey]*flowNode{}}
+	definitions := slices.AppendSeq([]*engine.TJSFunctionDef{root}, listDescendants(root))
+	for _, definition := range definitions {
+		function := &flowFunction{results: g.addNode(flowNode{nodeType: unionNode})}
+		function.literal, g.functions[definition] = g.addNode(flowNode{nodeType: functionNode, function: function}), function
+	}
+	for _, definition := range definitions {
+		tracer := flowTracer{flowGraph: g, definition: definition, children: map[int32]*flowNode{}, labelStacks: map[label][]*flowNode{}}
+		for child := range listChildren(definition) {
+			tracer.children[child.Fparent_cpool_idx] = g.functions[child].literal
+		}
+		tracer.declareVariables()
+		tracer.traceInstructions()
+	}
+	return g
+}
+
+func (g *flowGraph) addNode(node flowNode) *flowNode {
+	g.nodes = append(g.nodes, &node)
+	return &node
+}
+
+// flowTracer adds one function to the graph, after those that enclose it.
+type flowTracer struct {
+	*flowGraph
+	definition *engine.TJSFunctionDef
+	children   map[int32]*flowNode // by index in the constant pool
+	// stack is the top of the engine's stack. The values below it are unknown.
+	stack         []*flowNode
+	isUnreachable bool
+	labelStacks   map[label][]*flowNode
+}
+
+func (t *flowTracer) declareVariables() {
+	declare := func(scope int32, name engine.TJSAtom, functionIndex int32) {
+		key := variableKey{t.definition, scope, name}
+		if t.variables[key] == nil {
+			t.variables[key] = t.addNode(flowNode{nodeType: unionNode, name: name})
+		}
+		variable := t.variables[key]
+		if functionIndex >= 0 {
+			variable.sources = append(variable.sources, t.children[functionIndex])
+		}
+		if scope == 0 {
+			variable.origins = otherOrigin // it is undefined before its first assignment
+		}
+	}
+	function := t.functions[t.definition]
+	for _, argument := range getArguments(t.definition) {
+		parameter := t.addNode(flowNode{nodeType: parameterNode})
+		t.variables[variableKey{t.definition, 0, argument.Fvar_name}], function.parameters = parameter, append(function.parameters, parameter)
+	}
+	for _, variable := range getVariables(t.definition) {
+		declare(variable.Fscope_level, variable.Fvar_name, variable.Ffunc_pool_idx)
+	}
+	for _, variable := range getGlobalVariables(t.definition) {
+		declare(0, variable.Fvar_name, variable.Fcpool_idx)
+	}
+}
+
+// findVariable returns the variable of a scope_get_var or the like, or the unknown node.
+func (t *flowTracer) findVariable(name engine.TJSAtom, scope int32) *flowNode {
+	for definition := t.definition; definition != nil; definition, scope = at[engine.TJSFunctionDef](definition.Fparent), definition.Fparent_scope_level {
+		for scopes := getScopes(definition); scope >= 0; scope = scopes[scope].Fparent {
+			if variable := t.variables[variableKey{definition, scope, name}]; variable != nil {
+				return variable
+			}
+		}
+		if definition.Fis_func_expr != 0 && definition.Ffunc_name == name {
+			return t.functions[definition].literal
+		}
+	}
+	return t.unknown
+}
+
+func (t *flowTracer) push(nodes ...*flowNode) { t.stack = append(t.stack, nodes...) }
+
+func (t *flowTracer) pop() *flowNode {
+	if len(t.stack) == 0 {
+		return t.unknown
+	}
+	top := t.stack[len(t.stack)-1]
+	t.stack = t.stack[:len(t.stack)-1]
+	return top
+}
+
+// popRetained returns the top count values in the order in which they were pushed.
+func (t *flowTracer) popRetained(count int) []*flowNode {
+	nodes := make([]*flowNode, count)
+	for index := range slices.Backward(nodes) {
+		nodes[index] = t.pop()
+		nodes[index].isRetained = true
+	}
+	return nodes
+}
+
+func (t *flowTracer) assign(variable *flowNode, source *flowNode) {
+	source.isRetained = true
+	if variable.nodeType == unionNode || variable.nodeType == parameterNode {
+		variable.sources = append(variable.sources, source)
+	}
+}
+
+// joinStack adds the current stack to those with which control reaches target.
+func (t *flowTracer) joinStack(target label) {
+	joined, exists := t.labelStacks[target]
+	if !exists {
+		t.labelStacks[target] = slices.Clone(t.stack)
+		return
+	}
+	joined = joined[max(0, len(joined)-len(t.stack)):]
+	for index, incoming := range t.stack[len(t.stack)-len(joined):] {
+		if joined[index] != incoming {
+			joined[index] = t.addNode(flowNode{nodeType: unionNode, sources: []*flowNode{joined[index], incoming}})
+		}
+	}
+	t.labelStacks[target] = joined
+}
+
+// jumpBack adds the current stack to the nodes that enterLabel has made for target.
+func (t *flowTracer) jumpBack(target label) {
+	stack := t.stack
+	for _, joined := range slices.Backward(t.labelStacks[target]) {
+		t.assign(joined, t.pop())
+	}
+	t.stack = stack
+}
+
+func (t *flowTracer) enterLabel(target label, hasBackwardJump bool) {
+	if !t.isUnreachable {
+		t.joinStack(target)
+	}
+	joined, hasJump := t.labelStacks[target]
+	for index := 0; hasBackwardJump && index < len(joined); index++ {
+		joined[index] = t.addNode(flowNode{nodeType: unionNode, sources: []*flowNode{joined[index]}})
+	}
+	t.stack, t.isUnreachable = slices.Clone(joined), !hasJump && !hasBackwardJump
+}
+
+func isJump(opcode byte) bool {
+	return opcode == engine.EOP_goto || opcode == engine.EOP_if_false || opcode == engine.EOP_if_true
+}
+
+func (t *flowTracer) traceInstructions() {
+	t.code = slices.AppendSeq(t.code[:0], listInstructions(t.definition))
+	code := t.code
+	labelIndexes, hasBackwardJump := findLabels(code), map[label]bool{}
+	for index, current := range code {
+		if isJump(current.getOpcode()) && labelIndexes[current.getLabel()] < index {
+			hasBackwardJump[current.getLabel()] = true
+		}
+	}
+	var previousOpcode byte
+	for index, current := range code {
+		opcode := current.getOpcode()
+		site := operandSite{definition: t.definition, index: index, opcode: opcode, followsDup: previousOpcode == engine.EOP_dup}
+		switch {
+		case opcode == engine.EOP_label:
+			t.enterLabel(current.getLabel(), hasBackwardJump[current.getLabel()])
+		case t.isUnreachable:
+			continue
+		case !t.traceSite(site):
+			t.traceValue(current)
+		}
+		if isJump(opcode) && labelIndexes[current.getLabel()] < index {
+			t.jumpBack(current.getLabel())
+		} else if isJump(opcode) {
+			t.joinStack(current.getLabel())
+		}
+		switch opcode {
+		case engine.EOP_goto, engine.EOP_return, engine.EOP_return_undef, engine.EOP_return_async, engine.EOP_throw, engine.EOP_ret:
+			t.stack, t.isUnreachable = nil, true
+		case engine.EOP_catch, engine.EOP_gosub:
+			t.labelStacks[current.getLabel()] = nil
+		}
+		if opcode != engine.EOP_line_num {
+			previousOpcode = opcode
+		}
+	}
+}
+
+// traceSite reports whether the instruction of site is an operandSite, and then applies it.
+func (t *flowTracer) traceSite(site operandSite) bool {
+	switch site.opcode {
+	case engine.EOP_if_false, engine.EOP_if_true, engine.EOP_drop:
+		site.right = t.pop()
+	case engine.EOP_return:
+		site.right = t.pop()
+		results := t.functions[t.definition].results
+		results.sources = append(results.sources, site.right)
+	case engine.EOP_lnot, engine.EOP_is_undefined_or_null:
+		site.right = t.pop()
+		t.push(t.unknown)
+	case engine.EOP_eq, engine.EOP_neq, engine.EOP_strict_eq, engine.EOP_strict_neq:
+		site.right = t.pop()
+		site.left = t.pop()
+		t.push(t.unknown)
+	default:
+		return false
+	}
+	if site.right != t.unknown || site.left != nil && site.left != t.unknown {
+		t.sites = append(t.sites, site)
+	}
+	return true
+}
+
+func (t *flowTracer) traceValue(current instruction) {
+	getCount := func() int { return int(binary.NativeEndian.Uint16(current[1:])) }
+	getVariable := func(scopeOffset int) *flowNode {
+		return t.findVariable(current.getAtom(), int32(binary.NativeEndian.Uint16(current[scopeOffset:])))
+	}
+	function := t.functions[t.definition]
+	switch opcode := current.getOpcode(); opcode {
+	case engine.EOP_set_name, engine.EOP_to_object:
+	case engine.EOP_dup:
+		top := t.pop()
+		t.push(top, top)
+	case engine.EOP_push_true, engine.EOP_push_false:
+		t.push(t.addNode(flowNode{nodeType: booleanNode}))
+	case engine.EOP_fclosure:
+		t.push(t.children[int32(binary.NativeEndian.Uint32(current[1:]))])
+	case engine.EOP_scope_get_var:
+		t.push(getVariable(5))
+	case engine.EOP_scope_put_var, engine.EOP_scope_put_var_init:
+		t.assign(getVariable(5), t.pop())
+	case engine.EOP_scope_make_ref: // a later instruction assigns to it
+		t.assign(getVariable(9), t.unknown)
+		t.push(t.unknown, t.unknown)
+	case engine.EOP_get_arg:
+		t.push(function.parameters[getCount()])
+	case engine.EOP_put_arg:
+		t.assign(function.parameters[getCount()], t.pop())
+	case engine.EOP_get_field, engine.EOP_get_field2:
+		subject, member := t.pop(), t.unknown
+		subject.isRetained = true
+		if opcode == engine.EOP_get_field2 {
+			t.push(subject)
+		}
+		if t.isFollowed(current.getAtom()) {
+			member = t.addNode(flowNode{nodeType: memberNode, name: current.getAtom(), subject: subject})
+		}
+		t.push(member)
+	case engine.EOP_call, engine.EOP_call_method:
+		arguments := t.popRetained(getCount())
+		callee := t.pop()
+		if opcode == engine.EOP_call_method {
+			t.pop()
+		}
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: callee, arguments: arguments}))
+	case engine.EOP_apply: // a call with a spread argument
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popRetained(3)[0]}))
+	case engine.EOP_perm3: // precedes the apply of a method
+		operands := t.popRetained(3)
+		t.push(operands[1], operands[0], operands[2])
+	case engine.EOP_array_from:
+		t.push(t.addNode(flowNode{nodeType: listNode, sources: t.popRetained(getCount())}))
+	case engine.EOP_return_undef, engine.EOP_return_async, engine.EOP_initial_yield:
+		t.assign(function.results, t.unknown)
+	case engine.EOP_nip_catch: // removes any number of values below the top
+		t.stack = []*flowNode{t.pop()}
+	default:
+		popCount := int(opcodeTable[opcode].Fn_pop)
+		if format := opcodeTable[opcode].Ffmt; format == engine.EOP_FMT_npop || format == engine.EOP_FMT_npop_u16 {
+			popCount += getCount()
+		}
+		for range popCount {
+			t.pop().isRetained = true
+		}
+		for range opcodeTable[opcode].Fn_push {
+			t.push(t.unknown)
+		}
+	}
+}

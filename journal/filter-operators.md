@@ -1,0 +1,51 @@
+# Operators of JavaScript on filters and ranges
+
+## Problem
+
+A condition, a field and a range are objects, so `&&`, `||`, `??`, `===` and `if` misread them and select wrong rows. [Two](bugs/filter-ignored-condition.md) [fixes](bugs/filter-operator-on-field.md)
+called the predicate again with other values, and compared what it built. They missed four kinds of mistake, and refused six valid forms, such as `if (!condition) condition = ...`.
+No probe can do better: that line makes the same calls as `a || b`.
+
+## Design
+
+The two differ in the code. The valid test has an operand that may be something else, such as `undefined`; the mistake has one that can only be an expression, so its outcome is fixed.
+
+1. The compiler builds a data flow graph of the module: variables, branches, calls of known functions, and `map` and `reduce`. Properties and parameters count as unknown.
+2. It adds a check before each operator whose operand can only come from a method with the name of a builder's, before each comparison whose operand may, and where such a result is dropped.
+3. The check ignores objects of other classes, such as a decimal with `eq`. For a condition or a range it fails the run. For a field it records what JavaScript has assumed, such as "not null",
+   and the run fails at the first row that refutes it. So a program whose answer is right keeps running, and no value is sampled.
+
+One probe stays, for an expression that decides the result without being part of it, as in `by.a && by.b`. It runs only if an expression is unused.
+
+`q.eq(name, value)` without `q.field` is refused if the name is a literal. It is also refused unless the value is a string literal, if the name is interned, as the keys of `Object.entries` are and data is not,
+or if the filter has no field.
+
+| Option | Verdict |
+|---|---|
+| More probes | Each mistake left has a valid twin with the same calls |
+| `q.field()` returns the row's value, and the operators work | `list.filter(Boolean)` and every default would silently change their meaning |
+| A check before every test, or a parser in Go | Slows all code; or adds a second parser, and its positions would have to be mapped to the engine's |
+| Parameters have only the values of the visible calls | Refuses `add = (condition) => condition && list.push(condition)` whenever all callers pass one |
+
+## Cost
+
+On one core of a shared machine, three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| A query that filters one row | 117, 118, 124 µs | 72, 72, 73 µs |
+| The same with 500 rows | 2.35, 2.36, 2.92 ms | 2.13, 2.14, 2.14 ms |
+| `BenchmarkDispatch/loads:loadBoard` | 86, 87, 112 µs | 83, 84, 85 µs |
+| Loading a module of 1.4 MB, once on each server | 317, 321, 325 ms | 377, 386, 401 ms |
+
+## What remains
+
+These have a valid twin even in the code, so any rule is wrong for one of the two.
+
+- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`), as in 7038974d. The probes refused the first, and the second in a filter without a field, together with their twins.
+  - `by.a || by.b` and `either(a, b)`, like `byName[view] || byName.open`.
+  - `q.eq(name, "north")` with a computed name, like `q.eq(user.role, "admin")`.
+  - `q.eq(args.name, args.value)` beside another field, like a comparison of two arguments.
+- **Refused although valid** (`TestKnownIssueRedundantDefaultOfAConditionIsRefused`): `||` or `&&` on what can only be a condition or a boolean literal, as in `alwaysBuilds(q) || true`, like `isNorth(q) || isCheap(q)`.
+
+One case of `TestQueryThatWouldIgnoreAConditionFailsTheRun` compared a computed name with a literal. That is the second form above, so its value is now computed too.

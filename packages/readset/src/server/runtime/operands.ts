@@ -1,0 +1,21 @@
+// The server's compiler reports the operators of JavaScript that get the result of a filter's or a range's builder.
+
+import { refuse } from "../options.js";
+
+/** The values of `OperandUse` in the server's package quickjs. */
+export const USE_IN_JOIN = 0;
+export const USE_IN_TEST = 1;
+export const USE_IN_DEFAULT = 2;
+export const USE_IN_COMPARISON = 3;
+export const USE_IN_OPEN_COMPARISON = 4;
+export const USE_AS_STATEMENT = 5;
+
+export function refuseFieldOperator(): never {
+  return refuse(
+    "filter: an operator of JavaScript, such as === or ??, cannot read q.field(); use q.eq() and the like, or filter((row) => ...)",
+  );
+}
+
+export function refuseTestedCondition(): never {
+  return refuse("filter: &&, ||, !, ===, ?: and if cannot read a condition; use q.and(), q.or() and q.not()");
+}
