@@ -51,7 +51,7 @@ The last two, on 2 cores with 250 cold requests a second, one run each:
 | Prefetching | 378 / 843 | 16 / 50 | 480 / 972 | 7.3 / 22 |
 | **Both** | 3.7 / 15 | 4.3 / 17 | 12 / 36 | 6.7 / 14 |
 
-I built the prefetch first, and nearly dropped it: alone it makes everything worse, since more reads hold processors.
+I built the prefetch first, and nearly dropped it: alone it makes everything worse, since more reads hold processors. This harness had the kernel's default timer slack; a real node lowers that, so its monitor is faster.
 
 ## Cost
 

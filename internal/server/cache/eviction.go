@@ -93,8 +93,12 @@ func (c *Cache) enforceMemoryLimit() {
 	}
 }
 
-// advanceHand sweeps one shard of the points and an equal share of the segments. A share above maxStepSegmentCount takes further calls.
+// advanceHand sweeps one shard of the points and an equal share of the segments. A share above maxStepSegmentCount takes further calls,
+// and so do detached segments, which come first.
 func (c *Cache) advanceHand(hand *clockHand, isPointEvicted func(*slot) bool, isSegmentEvicted func(*segment) bool) {
+	if c.segments.releaseStep() {
+		return
+	}
 	if hand.pendingCount == 0 {
 		c.points.removeMatching(hand.shard, isPointEvicted)
 		// The shares of one pass sum to the segment count, also when that is below shardCount.

@@ -75,19 +75,40 @@ func TestEvictionPrefersEntriesThatAreNotReadAgain(t *testing.T) {
 	require.Less(t, missCount, 2*hotCount, "a FIFO policy would evict each hot entry three times")
 }
 
-func TestRangeIsUncachedInBoundedSteps(t *testing.T) {
+func TestRangeIsUncachedAtOnceAndReleasedInBoundedSteps(t *testing.T) {
 	c := newFullCache()
 	span := kv.Span{Start: formatSegmentSpan(10).Start, End: formatSegmentSpan(manySegmentCount - 10).Start}
 	c.draft = draft{}
 	c.installRange(span, usedByQuery)
 	require.Equal(t, manySegmentCount-maxStepSegmentCount, c.segments.count)
 
-	_, isDone := c.uncacheLastStep(span)
-	require.False(t, isDone)
-	require.Equal(t, manySegmentCount-2*maxStepSegmentCount, c.segments.count)
-
-	c.removeSpans([]kv.Span{span}, kv.Stamp{})
+	c.segments.detachRange(span)
+	require.Equal(t, formatSegmentSpan(9), c.segments.root.Load().findLast(span.End, false).span)
+	for count := manySegmentCount - maxStepSegmentCount; c.segments.releaseStep(); count = c.segments.count {
+		require.LessOrEqual(t, count-c.segments.count, maxStepSegmentCount+3*maxItemCount)
+	}
 	require.Equal(t, 20, c.segments.count)
+}
+
+// The frontier of a reset stands still until removeSpans returns.
+func TestResetLeavesItsSegmentsToALaterTask(t *testing.T) {
+	c := newFullCache()
+	c.removeSpans([]kv.Span{kv.KeySpace}, kv.Stamp{})
+	require.Nil(t, c.segments.root.Load())
+	require.Greater(t, c.segments.count, manySegmentCount-2*maxStepSegmentCount)
+	c.releaseDetached()
+	require.Zero(t, c.getMemoryBytes())
+}
+
+func TestEvictionReleasesDetachedSegmentsBeforeItEvicts(t *testing.T) {
+	c := newFullCache()
+	c.segments.detachRange(kv.Span{Start: formatSegmentSpan(10).Start, End: kv.MaxKey})
+	c.maxBytes /= 1000
+	c.enforceMemoryLimit()
+	require.NotNil(t, c.segments.findContaining(formatSegmentSpan(9).Start))
+	c.maxBytes = 0
+	c.enforceMemoryLimit()
+	require.Zero(t, c.segments.count)
 }
 
 // A server fetches the value of each write to a key that it caches.

@@ -86,7 +86,7 @@ func (c *Cache) advanceReset() []kv.Span {
 	return c.activeReset.spans
 }
 
-// removeSpans uncaches spans, and holds c.mutex for one step of the segments or one shard of the points at a time. Raising the floor
+// removeSpans uncaches spans, and holds c.mutex for one span of the segments or one shard of the points at a time. Raising the floor
 // first keeps a fill from before the reset out of the parts that are done.
 func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
 	c.mutex.Lock()

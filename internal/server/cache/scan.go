@@ -96,23 +96,6 @@ func (c *Cache) uncacheExpired(span kv.Span, firstExpiredKey []byte, reverse boo
 	}
 }
 
-// uncacheRange drops the segments of the range span, and holds c.mutex for one step at a time.
-func (c *Cache) uncacheRange(span kv.Span) {
-	for isDone := false; !isDone; {
-		span, isDone = c.uncacheLastStep(span)
-	}
-}
-
-// uncacheLastStep returns the part of span that remains.
-func (c *Cache) uncacheLastStep(span kv.Span) (remaining kv.Span, isDone bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	step, isWhole := c.segments.findLastStep(span)
-	c.segments.replaceRange(step, nil, 0)
-	c.enforceMemoryLimit() // the two ends of a segment that was cut may take more than the whole did
-	return kv.Span{Start: span.Start, End: step.Start}, isWhole
-}
-
 // trimToVisited returns the part of span up to and including lastKey, valid until the next call.
 func (s *Snapshot) trimToVisited(span kv.Span, lastKey []byte, reverse bool) kv.Span {
 	if !reverse {

@@ -32,6 +32,8 @@ type segmentTree struct {
 	count     int
 	byteCount int
 	filter    keygroup.Filter // of the spans; Cache.mutex guards it
+	// detached has the subtrees that have left the tree, but whose segments are still in count, byteCount and filter.
+	detached []*node
 }
 
 // findSegment returns the segment that contains key or, if isBefore, the keys immediately below it.
@@ -159,9 +161,7 @@ func (t *segmentTree) removeMatching(cursor []byte, count int, isRemoved func(*s
 
 func (t *segmentTree) removeSegment(old *segment) {
 	t.root.Store(updateRoot(t.root.Load(), old.span.Start, nil))
-	t.filter.RemoveRange(old.span)
-	t.count--
-	t.byteCount -= old.getMemoryBytes()
+	t.releaseSegments([]*segment{old})
 }
 
 // cloneSpan copies both keys of span into one allocation.

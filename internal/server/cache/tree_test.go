@@ -56,6 +56,40 @@ func TestTreeMatchesSortedSlice(t *testing.T) {
 	}
 }
 
+func TestDetachingARangeEqualsRemovingItsSegments(t *testing.T) {
+	const keyCount = 40_000
+	random := rand.New(rand.NewPCG(1, 2))
+	drawSpan := func(maxLength int) kv.Span {
+		start := random.IntN(keyCount)
+		return kv.Span{Start: fmt.Appendf(nil, "%06d", start), End: fmt.Appendf(nil, "%06d", start+1+random.IntN(maxLength))}
+	}
+	listSpans := func(tree *segmentTree) (spans []kv.Span) {
+		for s := tree.root.Load().findLast(kv.MaxKey, false); s != nil; s = tree.root.Load().findLast(s.span.Start, false) {
+			spans = append(spans, s.span)
+		}
+		return spans
+	}
+	var actual, expected segmentTree
+	for round := range 80 {
+		for range []int{5000, 0, 100, 0}[round%4] {
+			span := drawSpan(8)
+			actual.replaceRange(span, &draft{}, usedByQuery)
+			expected.replaceRange(span, &draft{}, usedByQuery)
+		}
+		span := drawSpan(1 << random.IntN(18))
+		if round%10 == 9 {
+			span.Start = []byte("0")
+		}
+		actual.detachRange(span)
+		expected.replaceRange(span, nil, 0)
+		require.Equal(t, listSpans(&expected), listSpans(&actual), "round %d", round)
+		for len(actual.detached) > 0 {
+			actual.releaseStep()
+		}
+		require.Equal(t, []int{expected.count, expected.byteCount}, []int{actual.count, actual.byteCount})
+	}
+}
+
 func TestTreeIsSearchedDuringUpdates(t *testing.T) {
 	newSpan := func(index int) kv.Span {
 		return kv.Span{Start: fmt.Appendf(nil, "%05d", index), End: fmt.Appendf(nil, "%05d!", index)}
