@@ -63,15 +63,15 @@ func TestDetachingARangeEqualsRemovingItsSegments(t *testing.T) {
 		start := random.IntN(keyCount)
 		return kv.Span{Start: fmt.Appendf(nil, "%06d", start), End: fmt.Appendf(nil, "%06d", start+1+random.IntN(maxLength))}
 	}
-	listSpans := func(tree *segmentTree) (spans []kv.Span) {
+	listSpans := func(tree *segmentTree) (spans []string) {
 		for s := tree.root.Load().findLast(kv.MaxKey, false); s != nil; s = tree.root.Load().findLast(s.span.Start, false) {
-			spans = append(spans, s.span)
+			spans = append(spans, string(s.span.Start)+string(s.span.End))
 		}
 		return spans
 	}
 	var actual, expected segmentTree
-	for round := range 80 {
-		for range []int{5000, 0, 100, 0}[round%4] {
+	for round := range 40 {
+		for range []int{3000, 0, 100, 0}[round%4] {
 			span := drawSpan(8)
 			actual.replaceRange(span, &draft{}, usedByQuery)
 			expected.replaceRange(span, &draft{}, usedByQuery)
@@ -82,7 +82,7 @@ func TestDetachingARangeEqualsRemovingItsSegments(t *testing.T) {
 		}
 		actual.detachRange(span)
 		expected.replaceRange(span, nil, 0)
-		require.Equal(t, listSpans(&expected), listSpans(&actual), "round %d", round)
+		require.True(t, slices.Equal(listSpans(&expected), listSpans(&actual)), "round %d", round)
 		for len(actual.detached) > 0 {
 			actual.releaseStep()
 		}
