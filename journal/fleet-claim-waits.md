@@ -56,8 +56,16 @@ coordinator's message, and the commit model already delivers it from the moment 
 latency of single commits in the model.
 
 **Rows that nobody reads any more.** A row that a query had read stayed cached until memory ran out, and each split of an append-only range renewed it. A server fetches every write to what it caches, so its fetches rose with each ended subscription,
-which no run of 30 s shows. A write now leaves its entry to the idle sweep, unless a re-run reads it. In a test with the checkpoints' rate and size, an abandoned range cost 137 fetches in 30 minutes, and now costs 16. A server of the fleet abandons 170 such ranges
-a second, so by arithmetic that is up to 23,000 fetches a second against 2,700, beside the 11,500 that it needs. The cost: if a write changes only rows that were read ahead, and nothing reads that range for one to two minutes, the query's next run reads storage.
+which no run of 30 s shows. A write now leaves its entry to the idle sweep, unless a re-run reads it. In a test with the checkpoints' rate and size, an abandoned range cost 137 fetches in 30 minutes, and now costs 16.
+
+Real processes gain less, since a server soon abandons the same ranges again. One pair of runs of `dispatch --scale 0.01 --subscription-servers 8 --warmup 480s --duration 40s`, side by side and without a violation:
+
+| A second, all servers | Values fetched | Frames that ask for values | Ranges read from storage |
+|---|---|---|---|
+| Before | 2,190 | 917 | 355 |
+| After | 1,910 | 899 | 384 |
+
+So after eight minutes it saves 13% of the values and hardly any frames, and costs 8% more reads, because a new subscription finds fewer abandoned rows. It stays because it bounds the fetches by the recent subscriptions. A longer run was not made.
 
 ## What lost
 
