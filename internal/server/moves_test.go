@@ -46,6 +46,8 @@ func (s *slowLinkStore) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) 
 
 func (*slowLinkStore) IsInMinority() bool { return false }
 
+func (*slowLinkStore) TakeQueueingDelay() time.Duration { return 0 }
+
 func (s *slowLinkStore) GetLinkDelay() time.Duration {
 	if s.isSlow.Load() {
 		return time.Minute

@@ -342,14 +342,17 @@ func (s *Server) measureDelays() gateway.Delays {
 	store, isRemote := s.config.Store.(interface {
 		IsInMinority() bool
 		GetLinkDelay() time.Duration
+		TakeQueueingDelay() time.Duration
 	})
+	var queueingDelay time.Duration
 	if isRemote { // so much of a late frontier is due to this server's link, and would not follow its clients
 		delays.Feed = max(delays.Feed, min(delays.Frontier, linkDelayFactor*store.GetLinkDelay()))
+		queueingDelay = store.TakeQueueingDelay()
 	}
 	admissionDelay := s.pool.GetAdmission().Delay
 	return gateway.Delays{
 		Feed: delays.Feed, Pool: s.pool.GetDelay(), Load: max(delays.Frontier, admissionDelay, delays.Resume), Admission: admissionDelay,
-		IsInMinority: isRemote && store.IsInMinority(),
+		Queueing: queueingDelay, IsInMinority: isRemote && store.IsInMinority(),
 	}
 }
 

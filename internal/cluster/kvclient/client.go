@@ -27,6 +27,7 @@ import (
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -57,6 +58,7 @@ type Client struct {
 	dispatcher *dispatcher
 	tried      triedReads
 	timer      host.Timer
+	carrier    *transport.TCP // nil unless Dial has made the Client
 
 	onRollback   func(error)
 	isRolledBack bool

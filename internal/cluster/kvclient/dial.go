@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"errors"
+	"time"
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/mesh"
@@ -20,6 +21,7 @@ func Dial(options Options, network transport.Options) (*Client, error) {
 	}
 	system := host.NewSystem()
 	client := New(system, mesh.New(system, carrier, mesh.Options{Address: carrier.GetAddress(), Logger: options.Logger, Registerer: options.Registerer}), options)
+	client.carrier = carrier
 	client.describeSeeds = func() error {
 		var failures []error
 		for _, seed := range options.Seeds {
@@ -28,4 +30,12 @@ func Dial(options Options, network transport.Options) (*Client, error) {
 		return errors.Join(failures...)
 	}
 	return client, nil
+}
+
+// TakeQueueingDelay is transport.TCP.TakeQueueingDelay, or 0 for a Client that is not from Dial.
+func (c *Client) TakeQueueingDelay() time.Duration {
+	if c.carrier == nil {
+		return 0
+	}
+	return c.carrier.TakeQueueingDelay()
 }

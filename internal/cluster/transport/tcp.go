@@ -63,6 +63,7 @@ type TCP struct {
 	tasks            sync.WaitGroup
 	warningLog       rate.Sometimes
 	roundTripSeconds prometheus.Observer
+	queueing         queueingMeter
 	receiver         *receiver // nil without ReceiveAsGuest
 
 	mutex sync.RWMutex
@@ -193,7 +194,7 @@ func (t *TCP) getConnection(address string) *connection {
 	if connection = t.findNewestConnection(address); connection != nil || t.lifetime.Err() != nil {
 		return connection
 	}
-	dialed := newConnection(t.roundTripSeconds.Observe)
+	dialed := newConnection(t.newRoundTripObserver())
 	t.connections[address] = append(t.connections[address], dialed)
 	delay := t.failures[address].redialDelay
 	t.tasks.Go(func() {
@@ -286,7 +287,7 @@ func (t *TCP) acceptConnections() {
 }
 
 func (t *TCP) serveIncoming(socket *socket) {
-	connection := newConnection(t.roundTripSeconds.Observe)
+	connection := newConnection(t.newRoundTripObserver())
 	defer connection.close()
 	defer context.AfterFunc(t.lifetime, connection.close)()
 	helloVersion := t.getRequiredVersion()

@@ -20,8 +20,8 @@ const (
 type Delays struct {
 	// Feed is the age of the change feed, and Pool the wait for a worker that follows it.
 	Feed, Pool time.Duration
-	// Load and Admission are the LoadDelay and AdmissionDelay of membership.Sample.
-	Load, Admission time.Duration
+	// Load, Admission and Queueing are the LoadDelay, AdmissionDelay and QueueingDelay of membership.Sample.
+	Load, Admission, Queueing time.Duration
 	// IsInMinority is membership.Sample.IsInMinority.
 	IsInMinority bool
 }
@@ -33,7 +33,7 @@ func (g *Gateway) monitorDelays() {
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
 		sample := membership.Sample{
-			Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, AdmissionDelay: delays.Admission,
+			Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, AdmissionDelay: delays.Admission, QueueingDelay: delays.Queueing,
 			ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority,
 		}
 		// A shorter delay may be the round trip of phones, which says nothing about spare capacity.
@@ -140,7 +140,7 @@ func (g *Gateway) isUnavailable() bool {
 	return g.isStopping.Load() || g.isRefusing.Load() || g.isIsolated.Load()
 }
 
-// IsImpaired reports whether the server refuses clients, or has lately moved some because it was late.
+// IsImpaired reports whether the server refuses clients, or has lately moved some because it was late or slower than the others.
 func (g *Gateway) IsImpaired() bool { return g.isUnavailable() || g.balancer.IsImpaired(g.getTime()) }
 
 // DescribeServer returns the content of the next lease.

@@ -41,8 +41,11 @@ type Sample struct {
 	// the clients of other servers away, and moves none.
 	LoadDelay time.Duration
 	// AdmissionDelay is the part of LoadDelay for which new work waits. The clients of an overloaded server hold most of its
-	// backlog, so that delay can be 0 for a moment. After a late one the server has no spare capacity for a leaseDuration.
-	AdmissionDelay  time.Duration
+	// backlog, so that delay can be 0 for a moment. A server is overloaded while its moving average exceeds maxSpareDelay. After that,
+	// or after a late sample, it has no spare capacity for a leaseDuration.
+	AdmissionDelay time.Duration
+	// QueueingDelay is the mean time that a round trip to storage waits in queues and for processors.
+	QueueingDelay   time.Duration
 	ConnectionCount int
 	// IsInMinority means that the server reaches no majority of the oracle's voters.
 	IsInMinority bool
@@ -75,11 +78,12 @@ func (p *Plan) GetReportedDelay() time.Duration {
 //
 // A move costs its target several seconds of that client's load, so moves could feed themselves. Four rules prevent that, and
 // journal/stable-moves.md has their model:
-//   - A server sheds clients only while most others have not lately been late.
+//   - A server sheds clients only while most others have not lately been late or overloaded.
 //   - It sheds none while it is catching up by itself.
 //   - A client leaves only for a server whose hello shows spare capacity: no backlog now, and no recent lateness.
 //   - The server asks one client per Sample, and more only for those that have just left.
 //
+// A server that misses samples for lack of CPU skips the second rule, and after one departure the fourth.
 // Load does not cut a server off from storage, so one that is in a minority skips the first two rules, and accepts a busy target.
 type Balancer struct {
 	URL string // that the server advertises, or empty
@@ -92,40 +96,49 @@ type Balancer struct {
 	timelyTime    time.Duration // when the delay was last below LateDelay
 	timelyCount   int           // of connections at timelyTime
 	minorityTime  time.Duration // of the first of the current samples in a minority, or 0
+	cutOffTime    time.Duration // of the last sample in a minority, or 0
+	isFlapping    bool          // minorityTime is within leaseRetention of an earlier sample in a minority
 	peakDelay     time.Duration // since timelyTime; see recoveryFactor
 	lateUntil     time.Duration // see Lease.WasLate
 	busyUntil     time.Duration // see Sample.AdmissionDelay
 	impairedUntil time.Duration
+	gradual       gradualShedder
 }
 
 // Plan takes a Sample at now, a time of host.Host.Now.
 func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	// A process that lacks CPU misses samples, and must not move clients more slowly for that.
-	// It gets few rounds of moves, so each counts for more. A single long interval is only a stall.
+	// A process that lacks CPU misses samples, and must not move clients more slowly for that. A single long interval is only a stall.
 	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
-	credit := b.credit * max(1, int(min(elapsed, b.lastElapsed)/SampleInterval))
+	credit, isStarved := b.credit, min(elapsed, b.lastElapsed) >= 2*SampleInterval
 	b.sampleTime, b.lastElapsed, b.credit = now, elapsed, 0
 	delay := min(sample.Delay+b.measureMinorityDelay(now, sample.IsInMinority), MaxDelay)
 	// The first late sample may follow a stall that has ended, so it counts as recovering too.
 	b.peakDelay -= elapsed / recoveryFactor
-	isRecovering := b.peakDelay <= 0 || delay < b.peakDelay
+	isRecovering := (b.peakDelay <= 0 || delay < b.peakDelay) && !isStarved // the delay of a starved server rises in steps
 	if delay < LateDelay {
 		b.timelyTime, b.timelyCount, b.peakDelay = now, sample.ConnectionCount, 0
 	} else {
 		b.peakDelay = max(b.peakDelay, delay)
 		b.lateUntil = min(max(b.lateUntil+recoveryFactor*elapsed, now+2*renewalInterval), now+MaxDelay)
 	}
-	if sample.AdmissionDelay >= LateDelay {
+	b.gradual.recordSample(now, elapsed, sample, view)
+	if sample.AdmissionDelay >= LateDelay || b.gradual.isOverloaded() {
 		b.busyUntil = now + leaseDuration
+	}
+	if b.gradual.isDegraded() {
+		b.impairedUntil = max(b.impairedUntil, now+renewalInterval)
 	}
 	if now < max(b.lateUntil, b.busyUntil) {
 		sample.LoadDelay = MaxDelay
 	}
 	targets := view.ListTimely()
 	if view.showsCommonLateness() {
-		targets, b.impairedUntil = nil, 0 // a server that was late with the others is not slow
+		b.impairedUntil = 0 // a server that was late with the others is not slow
+	}
+	if view.showsCommonOverload() {
+		targets = nil
 	}
 	receivers := slices.DeleteFunc(slices.Clone(targets), func(lease Lease) bool { return lease.IsImpaired })
 	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, receivers)
@@ -133,7 +146,8 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
 	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
 	if delay < LateDelay {
-		targets = receivers
+		targets, moveCount = receivers, max(moveCount, b.gradual.countMoves(elapsed, sample, view))
+		plan.IsAvoided = plan.IsAvoided || b.gradual.isOverloadedAlone(sample, view)
 	} else {
 		// A stalled server has asked a quarter of its clients at a delay of 1 s, and all at 1.5 s. A target's backlog shows only
 		// after maxSpareDelay, so a higher rate would overrun it.
@@ -147,6 +161,9 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 		}
 		moveCount = max(1, min(1, share)*float64(max(b.timelyCount, sample.ConnectionCount)))
 		plan.IsShedding = b.departureTime != 0 && now-b.departureTime <= renewalInterval
+		if plan.IsShedding && isStarved { // a round of moves takes it too long to wait for several
+			credit = math.MaxInt32
+		}
 		if plan.IsShedding || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
 			plan.StreamShare = min(1, share)
 		}
@@ -167,7 +184,10 @@ func (b *Balancer) measureMinorityDelay(now time.Duration, isInMinority bool) ti
 		b.minorityTime = 0
 		return 0
 	}
-	b.minorityTime = cmp.Or(b.minorityTime, now)
+	if b.minorityTime == 0 {
+		b.minorityTime, b.isFlapping = now, b.cutOffTime != 0 && now-b.cutOffTime < leaseRetention
+	}
+	b.cutOffTime = now
 	return min(minorityDelayFactor*(now-b.minorityTime), 2*LateDelay)
 }
 
@@ -187,12 +207,14 @@ func (b *Balancer) RecordDeparture(now time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.credit, b.departureTime = b.credit+creditPerDeparture, now
-	if b.timelyTime < b.sampleTime { // without its clients, a slow server seems to keep up
+	// Without its clients, a slow server seems to keep up. One that was cut off has its full capacity once it is back,
+	// and is avoided only if that repeats.
+	if b.timelyTime < b.sampleTime && (b.minorityTime == 0 || b.isFlapping) {
 		b.impairedUntil = now + leaseRetention
 	}
 }
 
-// IsImpaired reports whether the server has lately lost clients because it was late.
+// IsImpaired reports whether the server is degraded, or has lately lost clients because it was late.
 func (b *Balancer) IsImpaired(now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -203,7 +225,7 @@ func (b *Balancer) IsImpaired(now time.Duration) bool {
 func (b *Balancer) DescribeServer(now time.Duration) Lease {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return Lease{URL: b.URL, WasLate: now < b.lateUntil}
+	return Lease{URL: b.URL, WasLate: now < b.lateUntil, WasOverloaded: now < b.busyUntil, QueueingDelay: new(b.gradual.meanQueueingDelay)}
 }
 
 // ListURLs returns the distinct advertised URLs of leases, in order.

@@ -42,11 +42,29 @@ func TestServerWhoseFeedStopsMovesAllClientsInTimeToResume(t *testing.T) {
 }
 
 func TestServerThatIsCutOffMovesAllClientsWithinASecond(t *testing.T) {
-	var b Balancer
-	_, remainingCount := runBalancer(&b, time.Second, &View{Leases: []Lease{{}}}, true, cutOff)
+	_, remainingCount := runBalancer(new(Balancer), time.Second, &View{Leases: []Lease{{}}}, true, cutOff)
 	require.Zero(t, remainingCount)
-	require.True(t, b.IsImpaired(leaseRetention))
-	require.False(t, b.IsImpaired(2*leaseRetention))
+}
+
+func TestServerIsAvoidedForAMinuteIfItWasSlowOrCutOffRepeatedly(t *testing.T) {
+	for name, test := range map[string]struct {
+		faultTimes               []time.Duration
+		isInMinority, isImpaired bool
+	}{
+		"slow":               {[]time.Duration{time.Second}, false, true},
+		"cut off once":       {[]time.Duration{time.Second}, true, false},
+		"cut off repeatedly": {[]time.Duration{time.Second, leaseRetention}, true, true},
+		"cut off rarely":     {[]time.Duration{time.Second, 2 * leaseRetention}, true, false},
+	} {
+		b, view, now := new(Balancer), &View{Leases: []Lease{{}}}, time.Duration(0)
+		for _, now = range test.faultTimes {
+			b.Plan(now, Sample{Delay: time.Second, IsInMinority: test.isInMinority}, view)
+			b.RecordDeparture(now)
+			require.Equal(t, b.IsImpaired(now), b.Plan(now+time.Second, Sample{}, view).IsAvoided, name)
+		}
+		require.Equal(t, test.isImpaired, b.IsImpaired(now+leaseRetention-1), name)
+		require.False(t, b.IsImpaired(now+leaseRetention), name)
+	}
 }
 
 func TestServerThatIsCutOffMovesItsClientsToServersThatWereLate(t *testing.T) {
@@ -200,7 +218,7 @@ func TestServerThatIsCutOffWhileTheOthersAreLateStillMovesItsClients(t *testing.
 
 // A server without a backlog admits all mutations of its clients, and the slower servers must push those commits too. The samples
 // follow a trace at twice the capacity. See journal/overload.md.
-func TestKnownIssueOverloadMovesClientsToAServerWithoutABacklog(t *testing.T) {
+func TestOverloadMovesNoClientToTheOneServerWithoutABacklog(t *testing.T) {
 	const duration = time.Second
 	backlogged := Sample{LoadDelay: 2 * time.Second, AdmissionDelay: 2 * time.Second, ConnectionCount: 4250}
 	view := &View{ReadTime: 1}
@@ -215,15 +233,23 @@ func TestKnownIssueOverloadMovesClientsToAServerWithoutABacklog(t *testing.T) {
 		sample.Delay = elapsed * 7 / 10
 		return sample
 	})
+	require.Equal(t, backlogged.ConnectionCount, remainingCount)
+}
+
+// The leases show an overload up to two renewals after its start. Until then a late server cannot tell it from its own slowness.
+func TestKnownIssueStartOfAnOverloadMovesClients(t *testing.T) {
+	askedCount, _ := runBalancer(new(Balancer), time.Second, &View{Leases: []Lease{{}, {}, {}}}, true, func(elapsed time.Duration) Sample {
+		return Sample{Delay: elapsed * 7 / 10, LoadDelay: elapsed, AdmissionDelay: elapsed, ConnectionCount: 4250}
+	})
 	var violation error
-	if remainingCount < backlogged.ConnectionCount {
-		violation = fmt.Errorf("%d clients left while three of four servers had a backlog", backlogged.ConnectionCount-remainingCount)
+	if askedCount > 0 {
+		violation = fmt.Errorf("%d clients left before any lease could show the overload", askedCount)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
 
 // A server without CPU samples rarely, and each round of moves waits for the departures of the last.
-func TestKnownIssueStarvedServerMovesItsClientsSlowly(t *testing.T) {
+func TestStarvedServerMovesMostClientsWithinTwoSeconds(t *testing.T) {
 	const starvedInterval = 500 * time.Millisecond
 	b, remainingCount := new(Balancer), 8500
 	for now := starvedInterval; now <= 2*time.Second; now += starvedInterval {
@@ -233,15 +259,11 @@ func TestKnownIssueStarvedServerMovesItsClientsSlowly(t *testing.T) {
 			b.RecordDeparture(now)
 		}
 	}
-	var violation error
-	if remainingCount > 8500/4 {
-		violation = fmt.Errorf("%d clients remain after 2 s, on a server with the CPU for a quarter of 8500", remainingCount)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.LessOrEqual(t, remainingCount, 8500/4, "the server has the CPU for a quarter of its clients")
 }
 
 func TestDeparturesCountForMoreWhileSamplesAreMissedButNotAfterOneStall(t *testing.T) {
-	for previousInterval, expectedCount := range map[time.Duration]int{SampleInterval: 10 + creditPerDeparture, 4 * SampleInterval: 10 + 4*creditPerDeparture} {
+	for previousInterval, expectedCount := range map[time.Duration]int{SampleInterval: 10 + creditPerDeparture, 4 * SampleInterval: 500} {
 		b, view, sample := new(Balancer), &View{Leases: []Lease{{}}}, Sample{Delay: time.Second, ConnectionCount: 1000}
 		b.Plan(time.Second-previousInterval, sample, view)
 		b.Plan(time.Second, sample, view)

@@ -38,9 +38,11 @@ type modelServer struct {
 	resumes    []modelResume
 	stallUntil time.Duration
 	delay      time.Duration
-	plan       Plan
-	lease      Lease
-	view       *View
+	// sampleInterval is that of a server which lacks CPU, or 0.
+	sampleInterval time.Duration
+	plan           Plan
+	lease          Lease
+	view           *View
 }
 
 // modelCluster runs real Balancers on a fluid model of servers.
@@ -51,6 +53,8 @@ type modelCluster struct {
 	ignoresMoves bool
 	// samplesInStall means that a stall holds back the pushes of a server, but not its Balancer.
 	samplesInStall bool
+	// queuesMutations means that a backlog holds back new work instead of pushes.
+	queuesMutations bool
 	// stallInterval is the mean time between two stalls of a server, of 0.3 to 1 s each, or 0.
 	stallInterval        time.Duration
 	moveCount, dialCount int
@@ -75,7 +79,7 @@ func (c *modelCluster) run(duration time.Duration) {
 		c.now += SampleInterval
 		for index, s := range c.servers {
 			c.doWork(s)
-			if c.now >= s.stallUntil || c.samplesInStall {
+			if (c.now >= s.stallUntil || c.samplesInStall) && c.now%max(s.sampleInterval, SampleInterval) == 0 {
 				c.takeSample(index, s)
 			}
 		}
@@ -119,6 +123,10 @@ func (c *modelCluster) takeSample(index int, s *modelServer) {
 	if len(s.resumes) > 0 {
 		sample.LoadDelay = c.now - s.resumes[0].startTime
 	}
+	if c.queuesMutations {
+		sample.Delay, sample.AdmissionDelay = 0, max(s.delay, sample.LoadDelay)
+		sample.LoadDelay = sample.AdmissionDelay
+	}
 	s.plan = s.Plan(c.now, sample, s.view)
 	if (c.now+time.Duration(index)*SampleInterval)%renewalInterval != 0 {
 		return
@@ -136,7 +144,7 @@ func (c *modelCluster) takeSample(index int, s *modelServer) {
 func (c *modelCluster) moveClients(s *modelServer) {
 	for count := s.plan.MoveCount; count > 0 && len(s.clients) > 0 && !c.ignoresMoves; count-- {
 		for _, index := range c.random.Perm(len(c.servers)) {
-			if target := c.servers[index]; target != s && c.dial(target, s.plan.MaxTargetDelay) {
+			if target := c.servers[index]; target != s && c.dial(target, s.plan.MaxTargetDelay) && (s.plan.MaxTargetDelay > 0 || !target.plan.IsAvoided) {
 				c.moveClient(s, c.random.IntN(len(s.clients)), target)
 				s.RecordDeparture(c.now)
 				break
@@ -229,4 +237,25 @@ func TestClientsLeaveASlowServerOnceIfTheOthersHaveCapacity(t *testing.T) {
 func TestSlowServerDoesNotOverloadServersWithoutCapacity(t *testing.T) {
 	_, otherDelay := newModelCluster(1, 4, 2000, 0.9).throttleServer()
 	require.Less(t, otherDelay, time.Second)
+}
+
+func TestServerWhoseMutationsWaitShedsOnlyItsExcess(t *testing.T) {
+	const serverCount, clientCount = 12, 100
+	for _, test := range []struct {
+		utilization                       float64
+		slowCount                         int
+		maxMovesPerClient, maxLateSeconds float64
+	}{{0.6, 0, 0.05, 0}, {0.6, 1, 0.2, 0}, {0.6, 4, 0.7, 1}, {0.9, 1, 0.7, 1}, {1.1, 1, 0.01, 110}} {
+		c := newModelCluster(1, serverCount, clientCount, 0.5)
+		for index, s := range c.servers {
+			s.capacity = clientCount / test.utilization
+			if index < test.slowCount { // without moves, its clients are late for 114 s
+				s.capacity = 0.7 * clientCount
+			}
+		}
+		c.queuesMutations, c.stallInterval = true, 20*time.Second
+		c.run(2 * time.Minute)
+		require.LessOrEqual(t, float64(c.moveCount)/(serverCount*clientCount), test.maxMovesPerClient, "%+v", test)
+		require.LessOrEqual(t, c.lateClientSeconds/(serverCount*clientCount), test.maxLateSeconds, "%+v", test)
+	}
 }

@@ -31,7 +31,11 @@ type Lease struct {
 	IsUnavailable   bool         `json:"unavailable,omitempty"` // it refuses clients, or soon will
 	// WasLate outlasts the delay, so a server does not look timely between two stalls. See recoveryFactor.
 	WasLate bool `json:"late,omitempty"`
-	// IsImpaired means that it takes only the clients of a late server, since it has lately been late itself.
+	// WasOverloaded means that new work has lately waited there. See Sample.AdmissionDelay.
+	WasOverloaded bool `json:"overloaded,omitempty"`
+	// QueueingDelay is the moving average of Sample.QueueingDelay. It is nil from a server up to release 7038974d.
+	QueueingDelay *time.Duration `json:"queueingDelayNs,omitempty"`
+	// IsImpaired means that it takes only the clients of a late server, since it has lately been late or degraded itself.
 	IsImpaired bool `json:"impaired,omitempty"`
 }
 
@@ -58,6 +62,27 @@ func (v *View) isLate(lease Lease) bool { return lease.WasLate || v.getAge(lease
 // showsCommonLateness reports whether most other servers have lately been late, or have not renewed their leases.
 func (v *View) showsCommonLateness() bool {
 	return 2*len(slices.DeleteFunc(slices.Clone(v.Leases), v.isLate)) < len(v.Leases)
+}
+
+// showsCommonOverload is showsCommonLateness that also counts the servers that have lately been overloaded.
+func (v *View) showsCommonOverload() bool {
+	isBehind := func(lease Lease) bool { return lease.WasOverloaded || v.isLate(lease) }
+	return 2*len(slices.DeleteFunc(slices.Clone(v.Leases), isBehind)) < len(v.Leases)
+}
+
+// getMedianQueueingDelay returns the upper median of the servers that could take clients, or false if none reports that delay.
+func (v *View) getMedianQueueingDelay() (median time.Duration, isKnown bool) {
+	var delays []time.Duration
+	for _, lease := range v.Leases {
+		if lease.QueueingDelay != nil && !lease.IsUnavailable && v.getAge(lease) <= leaseDuration {
+			delays = append(delays, *lease.QueueingDelay)
+		}
+	}
+	if len(delays) == 0 {
+		return 0, false
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2], true
 }
 
 // Member maintains the lease and the View of one server.
