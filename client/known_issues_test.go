@@ -54,7 +54,8 @@ func (s delayedSocket) Write(buffer []byte) (int, error) {
 
 // See journal/bugs/calls-wait-for-tcp-backoff.md.
 func TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage(t *testing.T) {
-	const outageTime, backoffTime = 7 * time.Second, 13 * time.Second
+	// A heartbeat follows the end of the outage before the next dial does.
+	const outageTime, backoffTime = 6500 * time.Millisecond, 13 * time.Second
 	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
 		var retransmissionTime atomic.Int64
 		m.wrapSocket = func(socket net.Conn) net.Conn { return delayedSocket{socket, &retransmissionTime} }
@@ -68,6 +69,7 @@ func TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage(t *testing.T) {
 		m.advanceTime(outageTime)
 		server.delay = 0
 		m.advanceTime(4 * time.Second)
+		require.Empty(m.t, m.disconnects)
 		var violation error
 		if len(server.requests) == 0 {
 			violation = errors.New("the server has no request 4 s after the outage")

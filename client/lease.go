@@ -24,7 +24,10 @@ type lease struct {
 
 	pingID                  uint64
 	pingTime, reportedDelay int64
-	isPingPending           bool
+	// matchTime is that of the last ping, or of a later heartbeat whose delay was near reportedDelay.
+	matchTime     int64
+	minRoundTrip  int64 // since the last ping
+	isPingPending bool
 }
 
 // toClientTime rounds down.
@@ -45,6 +48,10 @@ func (l *lease) getExpiry() int64 {
 func (l *lease) newPing(now, delay int64) *protocol.Request {
 	l.pingID++
 	l.pingTime, l.reportedDelay, l.isPingPending = now, delay, true
+	l.matchTime, l.minRoundTrip = now, math.MaxInt64
+	if l.pingID == 1 { // it reports no delay, so any differing one is due
+		l.matchTime = math.MinInt64 / 2
+	}
 	return &protocol.Request{Type: protocol.TypePing, ID: l.pingID, DelayMillis: uint64(delay)}
 }
 
@@ -68,10 +75,17 @@ func (l *lease) recordHeartbeat(now int64, heartbeat *protocol.Response) *protoc
 	}
 	delay, tolerance, pingAge := max(1, now-l.toClientTime(serverTime)), l.maxStaleness/10, now-l.pingTime
 	l.roundTrip = max(0, now-l.anchorTime-(serverTime-l.anchorServerTime))
+	l.minRoundTrip = min(l.minRoundTrip, l.roundTrip)
+	difference := max(delay-l.reportedDelay, l.reportedDelay-delay)
+	if difference <= tolerance {
+		l.matchTime = now
+	}
 	// A first ping is often slow only because many clients connect at once.
-	mayImprove := l.roundTrip > tolerance/10 && pingAge>>(l.pingID-1) >= l.maxStaleness
-	hasChanged := max(delay-l.reportedDelay, l.reportedDelay-delay) > tolerance
-	if mayImprove || hasChanged && pingAge >= l.maxStaleness/4 || delay > tolerance && pingAge >= 10*l.maxStaleness {
+	mayImprove := l.minRoundTrip > tolerance/10 && pingAge>>(l.pingID-1) >= l.maxStaleness
+	// A stall delays the heartbeats of all clients of a link or process. Their pings would keep it congested, so only a lasting
+	// difference counts. See journal/stalled-clients.md.
+	hasChanged := difference > tolerance && now-l.matchTime >= l.maxStaleness*l.maxStaleness/(2*difference)
+	if mayImprove || hasChanged && pingAge >= l.maxStaleness/4 || l.reportedDelay > tolerance && pingAge >= 10*l.maxStaleness {
 		return l.newPing(now, delay)
 	}
 	return nil

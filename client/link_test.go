@@ -137,6 +137,16 @@ func TestStallOfASharedLinkCausesNoStorm(t *testing.T) {
 	}
 }
 
+// The queue takes 4 s to drain, and pings that report its delay would keep it full.
+func TestShortStallOfANearlyFullLinkCostsNoDial(t *testing.T) {
+	outcome := linkScenario{300, false, busyPushInterval, 0.4, time.Second, func(link *sharedLink, urls []string) time.Duration {
+		link.packetTime = link.packetTime * 85 / 40
+		return stallLink(600*time.Millisecond)(link, urls)
+	}}.run(t, dialTimeout)
+	require.Zero(t, outcome.dialCount)
+	require.Zero(t, outcome.recoveryTime)
+}
+
 func TestClientsOfASharedLinkLeaveSilentServersInTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasSingleURL           bool

@@ -74,16 +74,16 @@ func (c *connection) tryMove(race dialRace, candidates []server, cause error, dr
 	race.listCandidates, race.mayBeBalanced = func() []server { return candidates }, c.client.servers.hasSingleURL()
 	successor, err := c.client.runRace(c.lifetime, race)
 	if err == nil {
-		c.adoptSuccessor(c.lifetime, successor, cause, drainTimeout)
+		c.adoptSuccessor(successor, cause, drainTimeout)
 	}
 }
 
-// adoptSuccessor makes successor the next connection unless ctx has ended, and ends this one within drainTimeout. New requests
+// adoptSuccessor makes successor the next connection unless this one has ended, and ends this one within drainTimeout. New requests
 // wait for that time too, and those that are still unanswered are sent again.
-func (c *connection) adoptSuccessor(ctx context.Context, successor *dialedSocket, cause error, drainTimeout time.Duration) {
+func (c *connection) adoptSuccessor(successor *dialedSocket, cause error, drainTimeout time.Duration) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if ctx.Err() != nil || c.successor != nil {
+	if c.lifetime.Err() != nil || c.successor != nil {
 		successor.discard()
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/protocol"
@@ -24,21 +25,26 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 		return count, nil
 	}
 	maxStaleness := c.client.options.MaxStaleness
-	isSilentFor := func(timeout time.Duration) bool {
-		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+	timesOut := func() bool {
 		count, err = c.socket.Read(buffer)
 		return count == 0 && errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	// A late timeout shows that this process or its machine has stalled, and so may bytes that are on their way. The runtime also
+	// reports a timeout while bytes lie unread, so a second read always follows.
+	staysSilentAfter := func(deadline time.Time) bool {
+		c.setReadDeadline(time.Now().Add(min(time.Since(deadline), maxStaleness/2) + time.Millisecond))
+		return timesOut()
+	}
+	isSilentFor := func(timeout time.Duration) bool {
+		deadline := time.Now().Add(timeout)
+		c.setReadDeadline(deadline)
+		return timesOut() && staysSilentAfter(deadline)
 	}
 	// The server's own pings wait behind a long download, and it drops a client from which it reads nothing for 20 times maxStaleness.
 	if time.Since(c.lastPingTime) >= 5*maxStaleness && c.hasLapsed() {
 		c.sendPing()
 	}
-	startTime := time.Now()
 	if !isSilentFor(maxStaleness / 2) {
-		return count, err
-	}
-	// A late timeout shows that this process or its machine has stalled, and so may bytes that are on their way.
-	if stallTime := time.Since(startTime) - maxStaleness/2; !isSilentFor(min(stallTime, maxStaleness/2) + time.Millisecond) {
 		return count, err
 	}
 	race, roundTrip := c.newSilenceRace(), c.client.getRoundTrip()
@@ -55,14 +61,18 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	if delay := pingTimeout - raceTime; delay > 0 && !isSilentFor(delay) {
 		return count, err
 	}
-	silence, endSilence := context.WithCancel(c.lifetime)
-	go c.leaveSilentServer(silence, race, time.Now().Add(raceTime))
-	_ = c.socket.SetReadDeadline(time.Time{})
-	count, err = c.socket.Read(buffer)
-	c.client.mutex.Lock() // the connection is not replaced after this
-	defer c.client.mutex.Unlock()
-	endSilence()
-	return count, err
+	c.setReadDeadline(time.Time{})
+	departure := c.startDeparture(race, time.Now().Add(raceTime))
+	if !timesOut() || !staysSilentAfter(departure.getDeadline()) {
+		departure.stop().discard()
+		return count, err
+	}
+	c.adoptSuccessor(departure.stop(), errSilent, 0)
+	return 0, errSilent
+}
+
+func (c *connection) setReadDeadline(deadline time.Time) {
+	_ = c.socket.SetReadDeadline(deadline) // the next read reports a closed socket
 }
 
 func (c *connection) newSilenceRace() dialRace {
@@ -77,17 +87,48 @@ func (c *connection) newSilenceRace() dialRace {
 	}
 }
 
-// leaveSilentServer ends the connection after race, unless silence ends first. It moves to the winner from pingDeadline on.
-func (c *connection) leaveSilentServer(silence context.Context, race dialRace, pingDeadline time.Time) {
-	successor, err := c.client.runRace(silence, race)
-	if err != nil {
-		pingDeadline = pingDeadline.Add(c.client.options.MaxStaleness)
-	}
-	select {
-	case <-startTimer(time.Until(pingDeadline)):
-	case <-silence.Done():
-	}
-	c.adoptSuccessor(silence, successor, errSilent, 0)
+// departure is the race of one silence. It only sets the deadline of the reader, which decides whether the client leaves.
+type departure struct {
+	cancel context.CancelFunc
+
+	mutex     sync.Mutex
+	successor *dialedSocket // nil if the race is lost
+	deadline  time.Time
+}
+
+// startDeparture lets a read time out once race has ended: from pingDeadline on, or MaxStaleness later without a winner.
+func (c *connection) startDeparture(race dialRace, pingDeadline time.Time) *departure {
+	ctx, cancel := context.WithCancel(c.lifetime)
+	d := &departure{cancel: cancel}
+	go func() {
+		successor, err := c.client.runRace(ctx, race)
+		if err != nil {
+			pingDeadline = pingDeadline.Add(c.client.options.MaxStaleness)
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if ctx.Err() != nil {
+			successor.discard()
+			return
+		}
+		d.successor, d.deadline = successor, time.Now().Add(max(time.Until(pingDeadline), time.Nanosecond)) // see startTimer
+		c.setReadDeadline(d.deadline)
+	}()
+	return d
+}
+
+func (d *departure) getDeadline() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.deadline
+}
+
+// stop ends the race, and returns its winner or nil. The caller must use or discard it.
+func (d *departure) stop() *dialedSocket {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.cancel()
+	return d.successor
 }
 
 // recordRoundTrip smooths the delays of heartbeats as TCP does, since a single one says little about a path with jitter.

@@ -226,6 +226,45 @@ func TestStallOfTheClientsProcessIsNoSilence(t *testing.T) {
 	})
 }
 
+// unpolledSocket models a runtime that runs timers before it polls sockets. While isBusy is set, a read that has to wait gets no bytes,
+// and the next read gets them.
+type unpolledSocket struct {
+	net.Conn
+	isBusy *atomic.Bool
+	unread []byte
+}
+
+func (s *unpolledSocket) Read(buffer []byte) (int, error) {
+	if len(s.unread) > 0 {
+		count := copy(buffer, s.unread)
+		s.unread = s.unread[count:]
+		return count, nil
+	}
+	for {
+		count, err := s.Conn.Read(buffer)
+		if err != nil || !s.isBusy.Load() {
+			return count, err
+		}
+		s.unread = append(s.unread, buffer[:count]...)
+	}
+}
+
+func TestClientDoesNotLeaveAServerWhoseBytesLieUnread(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		var isBusy atomic.Bool
+		m.wrapSocket = func(socket net.Conn) net.Conn { return &unpolledSocket{Conn: socket, isBusy: &isBusy} }
+		m.connect(Options{URLs: testURLs})
+		m.wrapSocket = nil
+		first := m.servers[testURLs[0]]
+		first.delay, first.sendsHeartbeats = hedgeDelay/2, false // it answers the ping after the next server's hello
+		m.subscribeWithResult()
+		isBusy.Store(true)
+		m.advanceTime(2 * time.Second)
+		require.Equal(m.t, 1, m.servers[testURLs[1]].dialCount)
+		require.Empty(m.t, m.disconnects)
+	})
+}
+
 // subscribeWithResult returns the kind of the last update of a subscription that has a result at label 5.
 func (m *mockCluster) subscribeWithResult() (getLastKind func() UpdateKind) {
 	var lastKind atomic.Uint32

@@ -65,6 +65,28 @@ test("a stall of the client's process is no silence", async () => {
   assert.equal(simulation.dialedUrls.length, 2);
 });
 
+test("a client does not leave a server whose message lies unread", async () => {
+  const { simulation, counts } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = 1;
+  await simulation.advanceTime(1100);
+  assert.deepEqual([simulation.dialedUrls.length, simulation.openSocketCount], [2, 2]);
+  simulation.silentSocketCount = 0;
+  simulation.runAfter(50, () => simulation.deliverMessage(""));
+  simulation.blockEventLoop(300);
+  await simulation.advanceTime(5000);
+  assert.deepEqual([counts.request, simulation.openSocketCount], [1, 1]);
+});
+
+test("a client dials no further server while a hello lies unread", async () => {
+  const { simulation } = await connectInSimulation(listUrls(3));
+  simulation.deliverMessage(JSON.stringify({ type: "move", maxDelayMs: 200 }));
+  await simulation.advanceTime(0);
+  assert.equal(simulation.dialedUrls.length, 2);
+  simulation.blockEventLoop(500);
+  await simulation.advanceTime(5000);
+  assert.equal(simulation.dialedUrls.length, 2);
+});
+
 for (const urlCount of [1, 36]) {
   test(`a client with ${urlCount} URLs has at most three dials open from 3 s of silence on`, async () => {
     const { simulation } = await connectInSimulation(listUrls(urlCount));

@@ -2,6 +2,7 @@ import { toError } from "./errors.js";
 import { throwIfAborted } from "./platform.js";
 import type { Server } from "./servers.js";
 import { DialedSocket, getSyncUrl } from "./socket.js";
+import { StallTolerantTimer } from "./timer.js";
 
 /** Bounds a race. */
 export const DIAL_TIMEOUT_MS = 10_000;
@@ -84,7 +85,7 @@ export class Dialer {
     const chooseNext = () => race.listCandidates().reduce((a, b) => (countDials(b) < countDials(a) ? b : a));
     let fallback: DialedSocket | undefined;
     let firstError: Error | undefined;
-    let stepTimer: ReturnType<typeof setTimeout> | undefined;
+    const stepTimer = new StallTolerantTimer(this.maxStalenessMs / 2);
     let stepIndex = race.usesBackoff ? this.recentStepCount : 0;
     /** Of the dials, without the hedges that have timed out. */
     let liveCount = 0;
@@ -93,7 +94,7 @@ export class Dialer {
       throwIfAborted(signal);
       const cancelDial = (dial: AbortController) => pending.delete(dial) && dial.abort();
       const finish = (winner = fallback) => {
-        clearTimeout(stepTimer);
+        stepTimer.stop();
         clearTimeout(timeoutTimer);
         signal.removeEventListener("abort", giveUp);
         for (const dial of pending.keys()) cancelDial(dial);
@@ -143,7 +144,7 @@ export class Dialer {
         const candidateCount = race.listCandidates().length;
         const { dialCount, delayMs } = this.getStep(stepIndex++, candidateCount, race.isUrgent);
         if (race.usesBackoff) this.#backoff = { stepCount: stepIndex, lastStepAt: performance.now() };
-        if (performance.now() + delayMs < deadline) stepTimer = setTimeout(startStep, delayMs);
+        if (performance.now() + delayMs < deadline) stepTimer.start(delayMs, startStep);
         if (isExhausted(liveCount, candidateCount) || (race.isUnhedged && liveCount > 0)) return race.onLastStep?.();
         for (let count = 0; count < dialCount; count++) {
           void dialNext(race.usesBackoff ? delayMs + 3 * HEDGE_DELAY_MS : DIAL_TIMEOUT_MS, delayMs < MAX_STEP_MS);

@@ -47,6 +47,10 @@ export class Lease {
   /** Of the last renewal, on the server's clock. */
   #completeMs: number | undefined;
   #ping = { id: 0, sentAtMs: 0, delayMs: 0, isPending: false };
+  /** Of the last ping, or of a later heartbeat whose delay was near the one that it has reported. */
+  #matchedAtMs = 0;
+  /** Since the last ping. */
+  #minRoundTripMs = Infinity;
 
   constructor(readonly maxStalenessMs: number) {}
 
@@ -59,6 +63,8 @@ export class Lease {
   createPing(nowMs: number, delayMs: number): PingLine {
     const id = this.#ping.id + 1;
     this.#ping = { id, sentAtMs: nowMs, delayMs, isPending: true };
+    // The first ping reports no delay, so any differing one is due.
+    [this.#matchedAtMs, this.#minRoundTripMs] = [id === 1 ? -Infinity : nowMs, Infinity];
     return { type: "ping", id, ...(delayMs > 0 && { delayMs }) };
   }
 
@@ -75,13 +81,20 @@ export class Lease {
     const delayMs = Math.max(1, nowMs - this.#toClientTime(timeMs));
     this.roundTripMs = Math.max(0, nowMs - this.#anchor!.clientMs - (timeMs - this.#anchor!.serverMs));
     const [toleranceMs, pingAgeMs] = [Math.floor(this.maxStalenessMs / 10), nowMs - ping.sentAtMs];
-    const hasChanged = Math.abs(delayMs - ping.delayMs) > toleranceMs;
+    this.#minRoundTripMs = Math.min(this.#minRoundTripMs, this.roundTripMs);
+    const differenceMs = Math.abs(delayMs - ping.delayMs);
+    if (differenceMs <= toleranceMs) this.#matchedAtMs = nowMs;
+    // A stall delays the heartbeats of all clients of a link or process. Their pings would keep it congested, so only a
+    // lasting difference counts. See journal/stalled-clients.md.
+    const hasChanged =
+      differenceMs > toleranceMs &&
+      nowMs - this.#matchedAtMs >= Math.floor(this.maxStalenessMs ** 2 / (2 * differenceMs));
     // A first ping is often slow only because many clients connect at once.
-    const mayImprove = this.roundTripMs > Math.floor(toleranceMs / 10);
+    const mayImprove = this.#minRoundTripMs > Math.floor(toleranceMs / 10);
     const isDue =
       (mayImprove && pingAgeMs >= 2 ** (ping.id - 1) * this.maxStalenessMs) ||
       (hasChanged && pingAgeMs >= Math.floor(this.maxStalenessMs / 4)) ||
-      (delayMs > toleranceMs && pingAgeMs >= 10 * this.maxStalenessMs);
+      (ping.delayMs > toleranceMs && pingAgeMs >= 10 * this.maxStalenessMs);
     return isDue ? this.createPing(nowMs, delayMs) : undefined;
   }
 

@@ -1,6 +1,7 @@
 import { HEDGE_DELAY_MS, type Dialer } from "./dial.js";
 import type { Server } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
+import { StallTolerantTimer } from "./timer.js";
 
 /** How many round trips TCP may need to repair lost packets, which are no reason to leave a server. */
 const REPAIR_ROUND_TRIP_COUNT = 5;
@@ -21,7 +22,7 @@ export interface WatchedConnection {
  */
 export class Watchdog {
   #connection: WatchedConnection | undefined;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly #timer: StallTolerantTimer;
   /** Ends the race of the current silence. */
   #silence: AbortController | undefined;
   /**
@@ -30,7 +31,9 @@ export class Watchdog {
    */
   #timeoutFactor = 1;
 
-  constructor(private readonly dialer: Dialer) {}
+  constructor(private readonly dialer: Dialer) {
+    this.#timer = new StallTolerantTimer(dialer.maxStalenessMs / 2);
+  }
 
   start(connection: WatchedConnection): void {
     this.#connection = connection;
@@ -52,12 +55,7 @@ export class Watchdog {
     this.#endSilence();
     if (!connection) return;
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
-    const deadline = performance.now() + timeoutMs;
-    this.#setTimer(timeoutMs, () => {
-      // A late timer shows that this process or its machine has stalled, and so may messages that are on their way.
-      const stallMs = Math.min(performance.now() - deadline, timeoutMs);
-      this.#setTimer(Math.max(0, stallMs) + this.#getBackoffMs(), () => this.#handleSilence(connection));
-    });
+    this.#timer.start(timeoutMs, () => this.#runAfter(this.#getBackoffMs(), () => this.#handleSilence(connection)));
   }
 
   /** It precedes the ping, which adds to a congestion too. */
@@ -72,7 +70,7 @@ export class Watchdog {
     // path, most silences end before then.
     const pingTimeoutMs = HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs;
     const raceMs = Math.min(pingTimeoutMs, 3 * HEDGE_DELAY_MS);
-    this.#setTimer(pingTimeoutMs - raceMs, () => void this.#leaveSilentServer(connection, raceMs));
+    this.#runAfter(pingTimeoutMs - raceMs, () => void this.#leaveSilentServer(connection, raceMs));
   }
 
   /** Ends the connection after a race, unless the silence ends first. */
@@ -91,7 +89,7 @@ export class Watchdog {
     if (signal.aborted) return successor?.close();
     signal.addEventListener("abort", () => successor?.close());
     const deadline = pingDeadline + (successor ? 0 : this.#timeoutFactor * this.dialer.maxStalenessMs);
-    this.#setTimer(Math.max(0, deadline - performance.now()), () => {
+    this.#timer.start(Math.max(0, deadline - performance.now()), () => {
       this.#silence = undefined;
       this.#timeoutFactor *= 2;
       if (successor) connection.leaveServer(successor);
@@ -99,12 +97,14 @@ export class Watchdog {
     });
   }
 
-  #setTimer(delayMs: number, callback: () => void): void {
-    this.#timer = setTimeout(callback, delayMs);
+  /** Sets no timer for a delay of 0, since each takes a second in a hidden tab. */
+  #runAfter(delayMs: number, callback: () => void): void {
+    if (delayMs > 0) this.#timer.start(delayMs, callback);
+    else callback();
   }
 
   #endSilence(): void {
-    clearTimeout(this.#timer);
+    this.#timer.stop();
     this.#silence?.abort();
     this.#silence = undefined;
   }

@@ -30,6 +30,7 @@ export interface Page {
 interface ScheduledEvent {
   timeMs: number;
   page: Page | undefined;
+  isTimer?: boolean;
   run(): void;
 }
 
@@ -116,6 +117,14 @@ export class Simulation {
     for (const event of this.#events) event.timeMs += delayMs;
   }
 
+  /** As a long task does. The timers that are due then run before any other event, as in Node.js. */
+  blockEventLoop(durationMs: number): void {
+    this.#timeMs += durationMs;
+    const isDueTimer = (event: ScheduledEvent) => event.isTimer === true && event.timeMs <= this.#timeMs;
+    this.#events.sort((a, b) => Number(isDueTimer(b)) - Number(isDueTimer(a)));
+    for (const event of this.#events) event.timeMs = Math.max(event.timeMs, this.#timeMs);
+  }
+
   get openSocketCount(): number {
     return this.#disconnects.size;
   }
@@ -159,7 +168,8 @@ export class Simulation {
       { now: () => this.#getWallClockMs() + this.deviceClockErrorMs },
       Object.create(Math, { random: { value: () => this.drawInteger(2 ** 20) / 2 ** 20 } }),
       { now: () => this.#timeMs },
-      (run: () => void, delayMs: number) => this.#schedule({ timeMs: this.#timeMs + delayMs, page, run }),
+      (run: () => void, delayMs: number) =>
+        this.#schedule({ timeMs: this.#timeMs + delayMs, page, isTimer: true, run }),
       cancelTimer,
       (callback: () => void, periodMs: number) => {
         const run = () => (this.#schedule(Object.assign(timer, { timeMs: timer.timeMs + periodMs })), callback());
