@@ -85,4 +85,15 @@ The rows on timestamps are from one seed of the model.
 
 I found no frame that a commit does not need. A server sends 8,500 frames a second to stores, 80% of them prepares and requests for values, against 17,900 writes to its clients. With 60 peers, few messages find a frame to share unless they wait.
 
-The timestamp is the longest stage. The oracle's machine handles about 31,000 packets a second on four cores, so a shorter interval between requests would lengthen its round trip. A claim also waits for the slowest of three leaders, twice, so each stall of a machine reaches it.
+The next run of the fleet had the first three changes, others of that day, and quieter hosts. A claim took 42 ms and a checkpoint 34, so their difference fell from 34 ms to 9. No run compared one of these changes by itself.
+
+The timestamp was then the longest stage, with a mean of 9.3 ms where a store's round trip was 2.9. About 2.4 ms is the wait for the batch, and 5.4 the round trip to the oracle. I take the rest for the wait for the witness and for the next flush.
+
+| Machine of four cores, at times when its host took at most 0.2 cores | Packets a second | Round trip, ms |
+|---|---|---|
+| The oracle, without load | 4,000 | 2.2 to 2.8 |
+| A witness | 25,000 to 31,000 | 2.6 to 3.5 |
+| The oracle, which also sends about 30 MB of intents a second | 36,000 to 40,000 | 4.1 to 5.8 |
+
+Half of the oracle's own profile is system calls, and 5% the grants. A store sends its next request when the last returns, so a faster oracle gets more requests. A longer interval would add to the wait about what it takes off the round trip, by arithmetic, and
+would only cost time on a kernel's network. I did not separate the packets from the bytes; an oracle on eight cores would show whether either matters. A claim also waits for the slowest of three leaders, twice, so each stall of a machine reaches it.
