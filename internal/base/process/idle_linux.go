@@ -13,7 +13,8 @@ import (
 // clockTick is the unit of /proc/stat.
 const clockTick = 10 * time.Millisecond
 
-// getIdleTime returns the sum of the idle times of the cores that the process may use.
+// getIdleTime returns the time for which the cores that the process may use ran no process. That includes the time that a
+// hypervisor has stolen: a thread keeps its processor meanwhile, so fewer processors would not help another process.
 func getIdleTime() (time.Duration, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -28,7 +29,7 @@ func getIdleTime() (time.Duration, error) {
 
 // parseIdleTime takes a tenth of the time of procfs.FS.Stat, which scans every column of every core.
 func parseIdleTime(statistics []byte, isAllowed func(core int) bool) (idleTime time.Duration, _ error) {
-	const idleColumn, diskWaitColumn = 4, 5
+	const idleColumn, diskWaitColumn, stolenColumn = 4, 5, 8
 	for line := range bytes.Lines(statistics) {
 		name, _, _ := bytes.Cut(line, []byte(" "))
 		number, isCore := bytes.CutPrefix(name, []byte("cpu"))
@@ -41,7 +42,7 @@ func parseIdleTime(statistics []byte, isAllowed func(core int) bool) (idleTime t
 		}
 		column := 0
 		for field := range bytes.FieldsSeq(line) {
-			if column == idleColumn || column == diskWaitColumn {
+			if column == idleColumn || column == diskWaitColumn || column == stolenColumn {
 				tickCount, _ := strconv.ParseInt(string(field), 10, 64)
 				idleTime += time.Duration(tickCount) * clockTick
 			}

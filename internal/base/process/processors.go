@@ -28,9 +28,9 @@ func IsCollecting() bool { return collectionProcessorCount.Load() > 0 }
 
 // chooseCollectionProcessorCount returns GOMAXPROCS for a collection. The runtime marks on a quarter of its processors and on every
 // processor without other work, whether or not a core is idle, and so stalls all processes that share the cores. So the process keeps
-// what it uses, and that quarter or half of the idle cores. See journal/collector-cost.md.
+// what it uses, and that quarter or the cores that no other process uses. See journal/collector-cost.md.
 func chooseCollectionProcessorCount(usedCores, idleCores float64) int {
-	return max(minCollectionProcessorCount, int(math.Ceil(usedCores+max(usedCores/3, idleCores/2))))
+	return max(minCollectionProcessorCount, int(math.Ceil(usedCores+max(usedCores/3, idleCores))))
 }
 
 // idleMeter measures the cores that the process may use.

@@ -15,7 +15,8 @@ func TestCollectionLeavesBusyCoresToOtherProcesses(t *testing.T) {
 	}{
 		{0, 0, minCollectionProcessorCount},
 		{1.7, 0.8, minCollectionProcessorCount},
-		{3, 18, 12},
+		{3, 18, 21},
+		{2.7, 4, 7}, // a server alone on 8 cores
 		{12, 0, 16}, // the collector takes a quarter
 	} {
 		require.Equal(t, test.expectedCount, chooseCollectionProcessorCount(test.usedCores, test.idleCores), "%+v", test)
