@@ -156,6 +156,7 @@ func (s *Statistics) Merge(other *Statistics) {
 type Second struct {
 	Counts
 	Delivery     Distribution
+	ClaimToBoard Distribution
 	MaxAnswer    time.Duration
 	MaxPushDelay time.Duration
 	MaxResume    time.Duration // from the loss of a socket
@@ -256,6 +257,7 @@ func (f *Findings) Merge(other *Findings) {
 		merged := f.getSecond(time.Duration(index) * time.Second)
 		merged.merge(second.Counts)
 		merged.Delivery.Merge(second.Delivery)
+		merged.ClaimToBoard.Merge(second.ClaimToBoard)
 		merged.MaxAnswer = max(merged.MaxAnswer, second.MaxAnswer)
 		merged.MaxPushDelay = max(merged.MaxPushDelay, second.MaxPushDelay)
 		merged.MaxResume = max(merged.MaxResume, second.MaxResume)

@@ -256,6 +256,9 @@ func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, lat
 	}
 	r.second.Delivery.Record(latency)
 	isClaimToBoard := getClass(r.commit) == Class{Kind: workload.ClaimLoad} && subscription.Query.Kind == workload.LoadBoard
+	if isClaimToBoard {
+		r.second.ClaimToBoard.Record(latency)
+	}
 	for position, class := range r.classes {
 		class.Delivery.Record(latency)
 		if isClaimToBoard {

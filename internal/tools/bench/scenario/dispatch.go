@@ -90,6 +90,7 @@ type Second struct {
 	MaxPushDelay Milliseconds `json:"maxPushDelayMs"`
 	MaxAnswer    Milliseconds `json:"maxAnswerMs"`
 	MaxResume    Milliseconds `json:"maxResumeMs"`
+	ClaimToBoard Latency      `json:"claimToBoard"`
 }
 
 func (r *run) makeTimeline(findings *checker.Findings, start, end history.Time) (timeline []Second) {
@@ -100,6 +101,7 @@ func (r *run) makeTimeline(findings *checker.Findings, start, end history.Time) 
 			Commits: second.Commits, Goodput: second.Goodput, Refusals: second.Refusals, Pushes: second.Pushes,
 			DeliveryP99:  Milliseconds(second.Delivery.GetPercentile(99)),
 			MaxPushDelay: Milliseconds(second.MaxPushDelay), MaxAnswer: Milliseconds(second.MaxAnswer), MaxResume: Milliseconds(second.MaxResume),
+			ClaimToBoard: summarize(second.ClaimToBoard),
 		})
 	}
 	return timeline
