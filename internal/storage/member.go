@@ -130,6 +130,7 @@ func (m *member) tick() {
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(), DiskSpace: m.diskSpace.Load(),
+			RoundTrip: m.Peers.GetTypicalRoundTrip(),
 			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas, IsRecovering: m.Peers.RecoveringReplicaCount.Load() > 0,
 			Versions: m.versions.getVersions(),
 		})

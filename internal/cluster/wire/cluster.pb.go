@@ -1132,6 +1132,7 @@ type StoreReport struct {
 	MaxVersion          uint32     `protobuf:"varint,16,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`                             // the highest cluster version that the store and all processes connected to it allow
 	OlderProcessAddress string     `protobuf:"bytes,17,opt,name=older_process_address,json=olderProcessAddress,proto3" json:"older_process_address,omitempty"` // of the process that limits max_version; empty if the store itself does
 	DiskSpace           *DiskSpace `protobuf:"bytes,20,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`                                 // not set if unknown
+	RoundTripMicros     uint32     `protobuf:"varint,21,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`            // its recent mean to a typical peer; 0 if unknown
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1290,6 +1291,13 @@ func (x *StoreReport) GetDiskSpace() *DiskSpace {
 		return x.DiskSpace
 	}
 	return nil
+}
+
+func (x *StoreReport) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
 }
 
 // DiskSpace describes the file system of a store.
@@ -2020,7 +2028,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
 	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\x122\n" +
 	"\fmerge_target\x18\a \x01(\v2\x0f.readset.RegionR\vmergeTarget\x12&\n" +
-	"\x0fis_leader_first\x18\b \x01(\bR\risLeaderFirst\"\xd6\x05\n" +
+	"\x0fis_leader_first\x18\b \x01(\bR\risLeaderFirst\"\x82\x06\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -2044,7 +2052,8 @@ const file_cluster_proto_rawDesc = "" +
 	"maxVersion\x122\n" +
 	"\x15older_process_address\x18\x11 \x01(\tR\x13olderProcessAddress\x121\n" +
 	"\n" +
-	"disk_space\x18\x14 \x01(\v2\x12.readset.DiskSpaceR\tdiskSpace\"U\n" +
+	"disk_space\x18\x14 \x01(\v2\x12.readset.DiskSpaceR\tdiskSpace\x12*\n" +
+	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\"U\n" +
 	"\tDiskSpace\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +

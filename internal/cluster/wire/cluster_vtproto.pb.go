@@ -376,6 +376,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.MaxVersion = m.MaxVersion
 	r.OlderProcessAddress = m.OlderProcessAddress
 	r.DiskSpace = m.DiskSpace.CloneVT()
+	r.RoundTripMicros = m.RoundTripMicros
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionReport, len(rhs))
 		for k, v := range rhs {
@@ -1521,6 +1522,13 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundTripMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.DiskSpace != nil {
 		size, err := m.DiskSpace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2723,6 +2731,9 @@ func (m *StoreReport) SizeVT() (n int) {
 	if m.DiskSpace != nil {
 		l = m.DiskSpace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RoundTripMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5318,6 +5329,25 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMicros", wireType)
+			}
+			m.RoundTripMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,19 +23,25 @@ const (
 	// A batch whose round trip is maxRoundTrip, and lagFactor times the local lag, is no sign of life. Its sender could not
 	// hand over a leadership through that backlog.
 	maxRoundTrip = 500 * time.Millisecond
+	// typicalIntervalCount is the time constant of the typical round trip. One interval counts as at most maxTypicalFactor times
+	// that average, so a single pause hardly changes it.
+	typicalIntervalCount = 10
+	maxTypicalFactor     = 3
 )
 
 // roundTrips measures the link to one peer.
 type roundTrips struct {
 	// echoOffset is the peer's send time of its last batch minus the local time at which that was handled, or 0.
-	echoOffset  time.Duration
-	longest     time.Duration // in this interval
-	reportedLag time.Duration
-	shortest    time.Duration // during the current boots, or 0
+	echoOffset   time.Duration
+	longest, sum time.Duration // in this interval
+	count        int           // likewise
+	reportedLag  time.Duration
+	shortest     time.Duration // during the current boots, or 0
 }
 
 type lagDetector struct {
 	lag                         time.Duration // 0 with fewer than two peers
+	typicalRoundTrip            time.Duration // the moving average of the lower median over the peers of their mean; 0 if unknown
 	intervalEndTime, penaltyEnd time.Duration
 	laggingCount                int
 }
@@ -48,6 +54,7 @@ func (r *roundTrips) observe(batch *wire.PeerBatch, now, localLag time.Duration)
 	}
 	roundTrip := now - time.Duration(batch.EchoMicros)*time.Microsecond
 	r.longest, r.shortest = max(r.longest, roundTrip), min(cmp.Or(r.shortest, roundTrip), max(roundTrip, time.Microsecond))
+	r.sum, r.count = r.sum+roundTrip, r.count+1
 	return localLag > 0 && roundTrip >= max(maxRoundTrip, lagFactor*localLag)
 }
 
@@ -64,18 +71,40 @@ func (t *Table) IsLagging() bool {
 	return t.config.Host.Now() < t.detector.penaltyEnd
 }
 
+// GetTypicalRoundTrip returns the local store's recent mean round trip to a typical peer, or 0 if that is unknown.
+func (t *Table) GetTypicalRoundTrip() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.detector.typicalRoundTrip
+}
+
+// averageRoundTrips takes the mean round trip of each peer that has answered in an interval.
+func (d *lagDetector) averageRoundTrips(means []time.Duration) {
+	if len(means) < 2 {
+		return
+	}
+	slices.Sort(means)
+	median := max(means[(len(means)-1)/2], time.Microsecond)
+	previous := cmp.Or(d.typicalRoundTrip, median)
+	d.typicalRoundTrip = previous + (min(median, maxTypicalFactor*previous+time.Millisecond)-previous)/typicalIntervalCount
+}
+
 func (t *Table) detectLag(now time.Duration) {
 	d := &t.detector
 	if now < d.intervalEndTime {
 		return
 	}
-	var ownLags, peerLags []time.Duration
+	var ownLags, peerLags, means []time.Duration
 	for _, p := range t.all {
 		if p.silentTicks < downTicks {
 			ownLags, peerLags = append(ownLags, p.roundTrips.longest), append(peerLags, p.roundTrips.reportedLag)
 		}
-		p.roundTrips.longest = 0
+		if p.roundTrips.count > 0 {
+			means = append(means, p.roundTrips.sum/time.Duration(p.roundTrips.count))
+		}
+		p.roundTrips.longest, p.roundTrips.sum, p.roundTrips.count = 0, 0, 0
 	}
+	d.averageRoundTrips(means)
 	d.intervalEndTime, d.lag = now+lagInterval, 0
 	if len(ownLags) < 2 { // a slow round trip to a single peer may be the fault of either
 		d.laggingCount = 0

@@ -22,13 +22,7 @@ const (
 
 // getMargin returns the gain that a move must exceed, for stores that carry totalLoad together.
 func (c *cluster) getMargin(totalLoad float64) float64 {
-	storeCount := 0
-	for _, s := range c.stores {
-		if !s.mustVacate {
-			storeCount++
-		}
-	}
-	return max(0.5, balanceTolerance*totalLoad/float64(max(1, storeCount)))
+	return max(0.5, balanceTolerance*totalLoad/float64(max(1, c.countRemainingStores())))
 }
 
 // getGain returns the mean load difference between the stores that a region would leave and those
@@ -107,11 +101,14 @@ func (c *cluster) findDedicatedOracle() *store {
 	return c.regions[0].leader
 }
 
-// balanceLeaders takes every leadership from stores that are not usable, and evens out the rest.
+// balanceLeaders takes every leadership from stores that are not usable, prefers stores that are not slow, and evens out the rest.
 func (c *cluster) balanceLeaders() {
 	margin := c.getMargin(c.totalWeight)
 	if oracle := c.findDedicatedOracle(); oracle != nil {
 		oracle.leaderLoad += c.totalWeight
+	}
+	for _, s := range c.slowStores {
+		s.leaderLoad += c.totalWeight / 2
 	}
 	for index := range c.regions {
 		r := &c.regions[index]

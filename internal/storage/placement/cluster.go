@@ -21,6 +21,7 @@ type cluster struct {
 	now               time.Duration
 	replicationFactor int
 	stores            []*store // by id
+	slowStores        []*store // lead a region only if no faster store can
 	storesByID        map[uint64]*store
 	regions           []region
 	copysets          []*copyset // in order of first use
@@ -79,6 +80,16 @@ func (r *region) isBalanceable() bool {
 
 func (r *region) getCopyCost() float64 {
 	return min(1, max(minCopyCost, float64(r.report.ByteCount)/largeRegionBytes))
+}
+
+// countRemainingStores returns the number of stores that need not vacate.
+func (c *cluster) countRemainingStores() (storeCount int) {
+	for _, s := range c.stores {
+		if !s.mustVacate {
+			storeCount++
+		}
+	}
+	return storeCount
 }
 
 // getStore treats a store without a record as silent for a short time: it stays, and receives nothing.

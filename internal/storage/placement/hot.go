@@ -37,10 +37,15 @@ func (c *cluster) isAboutToSplit(r *region) bool {
 }
 
 func (c *cluster) spreadHotRegions() {
+	totalRate := 0.0
+	for index := range c.regions {
+		totalRate += c.regions[index].getHotRate()
+	}
 	if oracle := c.findDedicatedOracle(); oracle != nil {
-		for index := range c.regions { // more than any other store can have
-			oracle.hotRates.led += 2 * c.regions[index].getHotRate()
-		}
+		oracle.hotRates.led += 4 * totalRate // more than any other store can have
+	}
+	for _, s := range c.slowStores {
+		s.hotRates.led += 2 * totalRate
 	}
 	var unmoved []*region
 	for index := range c.regions {

@@ -76,6 +76,7 @@ type Store struct {
 	IsShedding bool
 	IsDiskFull bool            // more replicas could use up its free space
 	DiskSpace  *wire.DiskSpace // nil if unknown
+	RoundTrip  time.Duration   // to a typical peer, or 0 if unknown
 }
 
 // Planner turns views into operations. It is not safe for concurrent use.
@@ -87,6 +88,7 @@ type Planner struct {
 	recoveryTimes map[uint64]time.Duration
 	// failureTimes holds, by store id, since when a store has been unhealthy.
 	failureTimes map[uint64]time.Duration
+	slowStoreIDs []uint64 // as of the last plan
 }
 
 type regionHistory struct {
@@ -117,6 +119,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c := &cluster{now: view.Now, replicationFactor: view.ReplicationFactor, copysetsByKey: map[string]*copyset{}}
 	p.loadStores(c, view.Stores)
 	p.loadRegions(c, view.Regions)
+	p.findSlowStores(c, view.Stores)
 	p.lastPlanTime = view.Now
 
 	c.addMissingCopysets()

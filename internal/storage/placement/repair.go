@@ -198,13 +198,7 @@ func GetRecordStride(storeCount int) int {
 // followSystemRegion gives the first regions of a smaller cluster the voters of the system region. They hold the request records,
 // and every commit needs one. So the cluster has a single majority that all depend on.
 func (c *cluster) followSystemRegion() {
-	storeCount := 0
-	for _, s := range c.stores {
-		if !s.mustVacate {
-			storeCount++
-		}
-	}
-	if len(c.regions) < 2 || storeCount >= MinSpreadStoreCount {
+	if len(c.regions) < 2 || c.countRemainingStores() >= MinSpreadStoreCount {
 		return
 	}
 	system := &c.regions[0]

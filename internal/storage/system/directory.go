@@ -230,6 +230,7 @@ func (d *Directory) Tick(now time.Duration) {
 		view.Stores = append(view.Stores, placement.Store{
 			Record: store, Silence: d.getSilence(store.Id), IsShedding: report.GetIsShedding(), DiskSpace: report.GetDiskSpace(),
 			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
+			RoundTrip:  time.Duration(report.GetRoundTripMicros()) * time.Microsecond,
 		})
 	}
 	maxRegionBytes, isComplete := computeMaxRegionBytes(view.Regions, system)

@@ -77,6 +77,7 @@ type StoreState struct {
 	Timestamp                              kv.Timestamp
 	IsDiskVerified, IsShedding, IsDiskFull bool
 	DiskSpace                              *wire.DiskSpace // or nil
+	RoundTrip                              time.Duration   // to a typical peer, or 0
 	IsRecovering                           bool            // the disk is a copy, and some replica has yet to catch up
 	// IsChanged means that a replica's placement has changed since the last tick.
 	IsChanged    bool
@@ -187,6 +188,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull, DiskSpace: state.DiskSpace,
 		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified || state.IsRecovering,
 		RequiredVersion: uint32(state.Versions.Required), MaxVersion: uint32(state.Versions.Limit.MaxVersion), OlderProcessAddress: state.Versions.Limit.Address,
+		RoundTripMicros: uint32(state.RoundTrip.Microseconds()),
 	}
 	r.startReport(report)
 	auditSampleSize := min(max(clusterAuditCount/max(r.info.CountActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)

@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A commit waits for the slowest of its leaders, but only for the faster followers. So a store on a busy host or a long path
+// keeps its replicas, and leads none of them. See journal/slow-leaders.md.
+const (
+	// A store becomes slow when its round trip is slowPercent of the median store's and minSlowExcess above it. It stays slow
+	// down to recoveredPercent.
+	slowPercent      = 150
+	recoveredPercent = 120
+	minSlowExcess    = time.Millisecond
+	// At most one in slowStoreDivisor is slow, so the others lead no more than after the loss of one of three zones.
+	slowStoreDivisor = 3
+	// With fewer stores, the median says little, and a store's own load sets its round trip.
+	minComparedStoreCount = 16
+)
+
+// findSlowStores follows loadRegions.
+func (p *Planner) findSlowStores(c *cluster, stores []Store) {
+	previousIDs := p.slowStoreIDs
+	p.slowStoreIDs = nil
+	compared := slices.DeleteFunc(slices.Clone(stores), func(input Store) bool {
+		return input.RoundTrip == 0 || !c.storesByID[input.Record.Id].isUsable
+	})
+	if len(compared) < minComparedStoreCount {
+		return
+	}
+	slices.SortStableFunc(compared, func(a, b Store) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	median := compared[len(compared)/2].RoundTrip
+	// getRank is the round trip, raised for a store that is slow already so that no slightly slower one displaces it.
+	getRank := func(input Store) time.Duration {
+		if slices.Contains(previousIDs, input.Record.Id) {
+			return input.RoundTrip * slowPercent / recoveredPercent
+		}
+		return input.RoundTrip
+	}
+	slices.SortStableFunc(compared, func(a, b Store) int { return cmp.Compare(getRank(b), getRank(a)) })
+	// A store that is not usable leads nothing either, and so counts against the bound.
+	activeCount := c.countRemainingStores()
+	maxSlowCount := max(0, activeCount/slowStoreDivisor-(activeCount-len(compared)))
+	// A region that outweighs the share of a store may be what slows its leader, and would then circle.
+	busyLeaders := map[*store]bool{}
+	for index := range c.regions {
+		if r := &c.regions[index]; r.weight*float64(activeCount) > c.totalWeight && r.history.isHot {
+			busyLeaders[r.leader] = true
+		}
+	}
+	for _, input := range compared[:maxSlowCount] {
+		s := c.storesByID[input.Record.Id]
+		if getRank(input) >= max(median*slowPercent/100, median+minSlowExcess) && input.RoundTrip > median && !busyLeaders[s] {
+			p.slowStoreIDs, c.slowStores = append(p.slowStoreIDs, s.id), append(c.slowStores, s)
+		}
+	}
+}

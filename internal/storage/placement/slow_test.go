@@ -1,0 +1,89 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newRoundTripModel returns a settled model whose stores all report roundTrip.
+func newRoundTripModel(t *testing.T, storeCount int, roundTrip time.Duration) *model {
+	m := newSettledModel(t, threeZones, storeCount, 10*storeCount)
+	for index := range m.view.Stores {
+		m.view.Stores[index].RoundTrip = roundTrip
+	}
+	return m
+}
+
+func TestSlowStoreLeadsNothingUntilItRecovers(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	store := &m.view.Stores[7]
+	for _, step := range []struct {
+		roundTrip time.Duration
+		isLeading bool
+	}{{7 * time.Millisecond, true}, {8 * time.Millisecond, false}, {7 * time.Millisecond, false}, {5500 * time.Microsecond, true}} {
+		store.RoundTrip = step.roundTrip
+		m.settle()
+		require.Equal(t, step.isLeading, m.countLeaders()[store.Record.Id] > 0, "%s", step.roundTrip)
+	}
+	require.Zero(t, m.copyCount)
+}
+
+func TestSlowStoreKeepsItsLeaderships(t *testing.T) {
+	for name, test := range map[string]struct {
+		storeCount               int
+		roundTrip, slowRoundTrip time.Duration
+	}{
+		"in a small cluster": {minComparedStoreCount - 1, 5 * time.Millisecond, 20 * time.Millisecond},
+		"on a fast network":  {30, 100 * time.Microsecond, 900 * time.Microsecond},
+	} {
+		m := newRoundTripModel(t, test.storeCount, test.roundTrip)
+		m.view.Stores[7].RoundTrip = test.slowRoundTrip
+		require.Empty(t, m.step(), name)
+	}
+}
+
+func TestHotRegionStaysOnTheStoreThatItSlows(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	hot := m.view.Regions[100]
+	m.writeRates[hot.Region.Id] = 20_000
+	for range 2 * time.Minute / planInterval {
+		m.step()
+	}
+	leaderID := hot.LeaderStoreId
+	m.view.Stores[slices.IndexFunc(m.view.Stores, func(s Store) bool { return s.Record.Id == leaderID })].RoundTrip = 20 * time.Millisecond
+	m.settle()
+	require.Equal(t, leaderID, hot.LeaderStoreId)
+}
+
+func TestSlowAndFailedStoresAreAtMostAThird(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	for index := range 12 {
+		m.view.Stores[index].RoundTrip = time.Duration(20+index) * time.Millisecond
+	}
+	m.settle()
+	require.Len(t, m.planner.slowStoreIDs, 10)
+	require.NotContains(t, m.planner.slowStoreIDs, m.view.Stores[1].Record.Id)
+
+	m.view.Stores[1].RoundTrip = 23 * time.Millisecond // barely slower than the last that counts
+	require.Empty(t, m.step())
+
+	m.view.Stores[28].IsShedding, m.view.Stores[29].IsShedding = true, true
+	m.step()
+	require.Len(t, m.planner.slowStoreIDs, 8)
+}
+
+func TestSlowStoreLeadsNoneOfManyHotRegions(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	for _, report := range m.view.Regions[1:] {
+		m.writeRates[report.Region.Id] = 700
+	}
+	m.view.Stores[7].RoundTrip = 20 * time.Millisecond
+	for range 2 * time.Minute / planInterval {
+		m.step()
+	}
+	m.settle()
+	require.Zero(t, m.countLeaders()[m.view.Stores[7].Record.Id])
+}
