@@ -4,3 +4,6 @@
 waiting? One machine has neither 60 stores nor a cost for each packet, and a third of the fleet did not show it. It takes 60 storage nodes, 12 servers and 25 generators.
 
 **Second question,** for the same cluster. Which phase takes the 2.7 to 3.3 s after the loss of a server, and what breaks at twice the load?
+
+**Third question,** for a cluster of the same size. What do the pacer and the choice of faster leaders each gain? The hosts differ more between runs than either can, so both are switched on and off within
+one run. And what breaks under a hot write, at twice the load, and when all sockets are reset?
