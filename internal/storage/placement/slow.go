@@ -20,6 +20,14 @@ const (
 	minComparedStoreCount = 16
 )
 
+// GetMaxSlowStoreCount returns how many of storeCount stores may lead nothing because they are slow.
+func GetMaxSlowStoreCount(storeCount int) int {
+	if storeCount < minComparedStoreCount {
+		return 0
+	}
+	return storeCount / slowStoreDivisor
+}
+
 // findSlowStores follows loadRegions.
 func (p *Planner) findSlowStores(c *cluster, stores []Store) {
 	previousIDs := p.slowStoreIDs
@@ -42,7 +50,7 @@ func (p *Planner) findSlowStores(c *cluster, stores []Store) {
 	slices.SortStableFunc(compared, func(a, b Store) int { return cmp.Compare(getRank(b), getRank(a)) })
 	// A store that is not usable leads nothing either, and so counts against the bound.
 	activeCount := c.countRemainingStores()
-	maxSlowCount := max(0, activeCount/slowStoreDivisor-(activeCount-len(compared)))
+	maxSlowCount := max(0, GetMaxSlowStoreCount(activeCount)-(activeCount-len(compared)))
 	// A region that outweighs the share of a store may be what slows its leader, and would then circle.
 	busyLeaders := map[*store]bool{}
 	for index := range c.regions {

@@ -157,8 +157,8 @@ func (r *Regions) SplitAndBalance(ctx context.Context, layout string, emptyCount
 	return nil
 }
 
-// WaitUntilBalanced waits until the regions are fully replicated, every store but the oracle's leads about half its
-// share, and placement has stopped moving replicas.
+// WaitUntilBalanced waits until the regions are fully replicated, every store but the oracle's and the slow ones leads about
+// half its share, and placement has stopped moving replicas.
 func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 	var lastGenerations uint64
 	lastChange := time.Now()
@@ -172,10 +172,11 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 		if generations != lastGenerations {
 			lastGenerations, lastChange = generations, time.Now()
 		}
-		for _, address := range status.LiveAddresses {
-			if address != status.System.Leader && 2*(leaderCounts[address]+1)*len(status.LiveAddresses) < len(status.Regions) {
-				return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(status.Regions))
-			}
+		underloaded := slices.DeleteFunc(slices.Clone(status.LiveAddresses), func(address string) bool {
+			return address == status.System.Leader || 2*(leaderCounts[address]+1)*len(status.LiveAddresses) >= len(status.Regions)
+		})
+		if len(underloaded) > placement.GetMaxSlowStoreCount(len(status.LiveAddresses)) {
+			return fmt.Sprintf("%s leads only %d of %d regions", underloaded[0], leaderCounts[underloaded[0]], len(status.Regions))
 		}
 		if time.Since(lastChange) < settlePeriod {
 			return "replicas are still moving"
