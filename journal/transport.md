@@ -107,3 +107,20 @@ that delay for a queue, and spaced writes by up to 2 ms. A change of route does 
 
 The base is now the minimum of the last two windows, each of at least 1 s and 128 samples. At scale 0.01 on 4 cores of a busy machine, claim p50 was 26.6, 27.3 and 28.4 ms before, and 19.8 and 22.8 after.
 So a part of the 26 to 34 ms in [claim-round-trips.md](claim-round-trips.md) was this. A queue that never empties for two windows now counts as the route; no run on separate machines has checked that.
+
+## The pacer is removed
+
+At the fleet's size a link between a server and a store carries about 100 frames a second. An interval of 5 ms then saves few packets, and delays every hop. The hosts differ more between runs than the pacer
+can gain or cost, so a throw-away build switched it on all nodes every 2 s within one run. A row is the median of its seconds for claims, and the mean for the rest.
+
+| Load | Pacer | Claim p50 / p99, ms | Commit, ms | Commit to push, ms | A server's packets a second | Cores of a server; of a store |
+|---|---|---|---|---|---|---|
+| The fleet's, 24 s each | On | 43.1 / 248 | 24.9 | 29.7 | 50,000 | 2.31; 0.59 |
+| | Off | 38.3 / 208 | 22.6 | 26.4 | 53,100 | 2.25; 0.55 |
+| Twice that, 7 and 8 s | On | 81.9 / 483 | 31.0 | 108 | 65,100 | 3.55; 0.70 |
+| | Off | 84.0 / 657 | 29.8 | 103 | 73,300 | 3.58; 0.67 |
+
+So it costs 5 ms at the fleet's load. At twice that it saves 11% of the packets, and 2 ms of the network's own round trip, but the means do not improve; the two p99 are too few seconds to tell apart.
+Its timers also cost more CPU than the writes that they saved. 135b38f5 is a commit with the pacer. The clocks in the frames stay, for `readset_round_trip_seconds`.
+
+Two whole runs without it had been misleading: their claims took 109 and 89 ms against 95, because the oracle of the first was on a slow machine.

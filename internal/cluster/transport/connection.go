@@ -26,7 +26,7 @@ const (
 type connection struct {
 	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
 	reception    reception
-	pacer        pacer
+	roundTrips   roundTripMeter
 	maxVersion   atomic.Uint32 // the highest cluster version that the peer supports, or 0 before its first frame
 
 	mutex     sync.Mutex
@@ -55,7 +55,7 @@ func (r *reception) isContinuing() bool {
 
 // newConnection returns a connection that queues frames until drainQueue first runs.
 func newConnection(observeRoundTrip func(seconds float64)) *connection {
-	return &connection{isWriting: true, pacer: pacer{observeRoundTrip: observeRoundTrip}}
+	return &connection{isWriting: true, roundTrips: roundTripMeter{observeRoundTrip: observeRoundTrip}}
 }
 
 // attachSocket reports false if the connection was closed before.
@@ -93,9 +93,6 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 		return true
 	}
 	c.isWriting = true
-	if c.deferWrite() {
-		return true
-	}
 	buffer := c.takeQueueAndUnlock()
 	unwritten := buffer[c.socket.raw.writeWithoutBlocking(buffer):]
 	c.mutex.Lock()
@@ -122,21 +119,8 @@ func (c *connection) drainQueue(buffer []byte) {
 			c.mutex.Unlock()
 			return
 		}
-		if c.deferWrite() {
-			c.mutex.Unlock()
-			return
-		}
 		buffer = c.takeQueueAndUnlock()
 	}
-}
-
-// deferWrite reports whether the pacer holds back the queue, which a timer then writes.
-func (c *connection) deferWrite() bool {
-	waitTime := c.pacer.getWaitTime(time.Since(pacerEpoch))
-	if waitTime > 0 {
-		time.AfterFunc(waitTime, func() { c.drainQueue(nil) })
-	}
-	return waitTime > 0
 }
 
 func (c *connection) writeAll(buffer []byte) error {
@@ -158,7 +142,7 @@ func (c *connection) takeQueueAndUnlock() []byte {
 	buffer := c.queue
 	c.queue, c.spare = c.spare, nil
 	c.mutex.Unlock()
-	c.pacer.recordWrite(buffer, time.Since(pacerEpoch))
+	c.roundTrips.recordWrite(buffer, time.Since(clockEpoch))
 	return c.socket.encrypt(buffer)
 }
 

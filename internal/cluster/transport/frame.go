@@ -16,7 +16,7 @@ import (
 // Each side of a connection sends a hello, then frames. Integers are big-endian.
 //
 //	hello: "readset\x00", uint16 cluster version that the recipient must support, uint8 name length, name
-//	frame: uint32 length of the envelope, uint32 clock, uint32 echo (see pacer), wire.Envelope
+//	frame: uint32 length of the envelope, uint32 clock, uint32 echo (see roundTripMeter), wire.Envelope
 const (
 	// MaxFrameBytes bounds one marshaled envelope.
 	MaxFrameBytes = 256 << 20
@@ -69,7 +69,7 @@ func appendFrame(buffer []byte, envelope *wire.Envelope, size int) []byte {
 	return buffer
 }
 
-func readFrame(reader *bufio.Reader, pacer *pacer) (*wire.Envelope, error) {
+func readFrame(reader *bufio.Reader, roundTrips *roundTripMeter) (*wire.Envelope, error) {
 	header, err := reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func readFrame(reader *bufio.Reader, pacer *pacer) (*wire.Envelope, error) {
 		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", errProtocol, size, MaxFrameBytes)
 	}
 	if peerClock := binary.BigEndian.Uint32(header[clockOffset:]); peerClock != 0 {
-		pacer.recordArrival(peerClock, binary.BigEndian.Uint32(header[echoOffset:]), time.Since(pacerEpoch))
+		roundTrips.recordArrival(peerClock, binary.BigEndian.Uint32(header[echoOffset:]), time.Since(clockEpoch))
 	}
 	frame, err := readBytes(reader, frameHeaderBytes+int(size))
 	if err != nil {

@@ -343,7 +343,7 @@ func (t *TCP) readFrames(from string, connection *connection) {
 	go connection.drainQueue(nil) // after recordDialResult, so that no delivery precedes the removal of the last dial error
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	for {
-		envelope, err := readFrame(reader, &connection.pacer)
+		envelope, err := readFrame(reader, &connection.roundTrips)
 		if err == nil && connection.maxVersion.Load() == 0 {
 			err = t.recordPeerVersion(connection, clusterversion.Decode(envelope.MaxVersion))
 		}

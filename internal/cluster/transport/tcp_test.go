@@ -407,7 +407,7 @@ func FuzzReadConnection(f *testing.F) {
 		reader := bufio.NewReaderSize(bytes.NewReader(data), 64)
 		for _, err := readHello(reader); err == nil; {
 			var decoded *wire.Envelope
-			if decoded, err = readFrame(reader, &pacer{observeRoundTrip: func(float64) {}}); err == nil {
+			if decoded, err = readFrame(reader, &roundTripMeter{observeRoundTrip: func(float64) {}}); err == nil {
 				again, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame(nil, decoded, decoded.SizeVT()))), nil)
 				require.NoError(t, err)
 				require.Equal(t, decoded.SizeVT(), again.SizeVT())
