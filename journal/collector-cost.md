@@ -75,3 +75,23 @@ No part but the first has a peak, and over half of that is the receiving side of
 
 Two leads remain. With 3 processors for each server and 2 for storage, servers took 788 µs against 856 to 885, in one period at scale 0.12, so a limit that is lifted for collections may yet pay. And a third of the garbage is
 the texts of patched results, which a server could build only when a client needs the whole value.
+
+## On a machine of its own
+
+The limit above was tuned on shared cores. In [the fleet](where-the-time-goes.md) a server has 8 cores to itself, uses 2.6, and marks 1.5 GB every 6 s. Its samples showed stalls of 250 to 750 ms, and the runtime's log put
+nearly all of them inside a collection, which had 4 or 5 processors. I had suspected admission control, since the mutations waited there; it only held them back while the updates were late.
+
+The formula took CPU time for the need of processors. But a thread keeps its processor while the host steals its core, and while it waits in the kernel's run queue, and those were another 2 to 3 cores. The stolen time was also missing from the idle cores.
+
+One run of 40 s, with a fixed number of processors on two thirds of the servers. A slow mutation waited over 51 ms in the queue; servers are in the order of the cores that their hosts took.
+
+| Processors in a collection | Cores stolen | Marking, ms | Mean queue in collections, ms | Slow mutations in collections, % of all | Outside them |
+|---|---|---|---|---|---|
+| 4 to 6, as before | 0.1, 1.7, 2.3, 2.5 | 190 to 850 | 8, 105, 260, 48 | 0.8, 6.8, 13.2, 3.8 | 0, 0, 0.2, 0.5 |
+| 6 | 1.0, 1.1, 1.7, 2.0 | 200 to 560 | 25, 23, 3, 40 | 2.0, 1.7, 0.3, 3.4 | 0 |
+| 8 | 0.4, 0.8, 2.2, 4.3 | 140 to 420 | 1, 3, 24, 213 | 0, 0.3, 1.8, 2.0 | 0, 0, 1.4, 32.7 |
+
+A collection now keeps all idle cores instead of half, and stolen time counts as idle. That gives those servers 7 or 8, and changes nothing on saturated cores. In the next run, eleven servers that lost 0.2 to 1.5 cores had a mean queue of 0.1 to 4.3 ms
+in collections. The twelfth lost 4.7 cores, and was slow throughout.
+
+Not done: a larger headroom when the budget has room. It would make collections rarer, but a server would take more memory for each subscription. The texts of patched results are still 30% of the garbage.
