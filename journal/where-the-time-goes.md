@@ -7,3 +7,5 @@ waiting? One machine has neither 60 stores nor a cost for each packet, and a thi
 
 **Third question,** for a cluster of the same size. What do the pacer and the choice of faster leaders each gain? The hosts differ more between runs than either can, so both are switched on and off within
 one run. And what breaks under a hot write, at twice the load, and when all sockets are reset?
+
+**Fourth question.** Do 340,000 sockets hold on 36 servers, now that a stalled client stays with its server? Only separate machines have a cost for each packet of a socket. It takes 34 generators.
