@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -82,23 +83,27 @@ func newPointRanges(keys [][]byte) []kv.ReadRange {
 	return ranges
 }
 
-// Loader reads the misses of many runs in a few messages, and caches the answers. It works in one job at a time, so those runs
-// wait for no mutex. See journal/first-runs.md.
+// Loader reads the misses of many runs in a few messages, and caches the answers. One job at a time sends, and another installs, so
+// those runs wait for no mutex. See journal/first-runs.md.
 type Loader struct {
-	cache   *Cache
-	pool    *batch.Pool
-	mailbox *batch.Mailbox[loaderEvent]
-	flow    batch.Flow
+	cache                 *Cache
+	pool                  *batch.Pool
+	loads                 *batch.Mailbox[*Load]
+	answers               *batch.Mailbox[loadAnswer]
+	sendFlow, installFlow batch.Flow
+
+	// mutex guards reads, their otherLoads and the pendingCount of each Load.
+	mutex sync.Mutex
 	// reads holds the newest read of each key by a hash, whose collision only makes a load fail.
 	reads map[uint64]*sharedRead
-	// Scratch space: the results of points that are being installed, and the continuations of the loads that have finished.
+
+	// The scratch space of handleAnswers.
 	points        []entry
 	continuations []batch.RoutedJob
 }
 
-// loaderEvent is a new load, or an answer of storage as in kv.ReadCallback.
-type loaderEvent struct {
-	load    *Load
+// loadAnswer is an answer of storage, as in kv.ReadCallback.
+type loadAnswer struct {
 	request *loadRequest
 	indexes []int
 	results []kv.ReadResult
@@ -123,8 +128,9 @@ type sharedRead struct {
 // NewLoader returns a Loader that works on pool, whose flush must include that of the store.
 func (c *Cache) NewLoader(pool *batch.Pool) *Loader {
 	l := &Loader{cache: c, pool: pool, reads: map[uint64]*sharedRead{}}
-	l.mailbox = batch.NewMailbox(pool, l.handleEvents)
-	l.mailbox.Route = batch.Route{Class: batch.Continuation, Cause: &l.flow}
+	l.loads, l.answers = batch.NewMailbox(pool, l.handleLoads), batch.NewMailbox(pool, l.handleAnswers)
+	l.loads.Route = batch.Route{Class: batch.Continuation, Cause: &l.sendFlow}
+	l.answers.Route = batch.Route{Class: batch.Continuation, Cause: &l.installFlow}
 	return l
 }
 
@@ -151,19 +157,10 @@ func (l *Loader) Prepare(load *Load, at kv.Stamp, ranges []kv.ReadRange) bool {
 // Start follows Prepare, or a run that has failed with ErrNeedsLoad. It does not block.
 func (l *Loader) Start(load *Load) {
 	load.startCount++
-	l.mailbox.Post(loaderEvent{load: load})
+	l.loads.Post(load)
 }
 
-func (l *Loader) handleEvents(events []loaderEvent) {
-	var loads []*Load
-	answers := events[:0]
-	for _, event := range events {
-		if event.load != nil {
-			loads = append(loads, event.load)
-		} else {
-			answers = append(answers, event)
-		}
-	}
+func (l *Loader) handleLoads(loads []*Load) {
 	slices.SortStableFunc(loads, func(a, b *Load) int { return cmp.Compare(a.at.Timestamp, b.at.Timestamp) })
 	for len(loads) > 0 {
 		count := 1
@@ -173,6 +170,9 @@ func (l *Loader) handleEvents(events []loaderEvent) {
 		l.sendRequest(loads[:count])
 		loads = loads[count:]
 	}
+}
+
+func (l *Loader) handleAnswers(answers []loadAnswer) {
 	for len(answers) > 0 {
 		count := 0
 		for resultCount := 0; count < len(answers) && resultCount < minInstallCount; count++ {
@@ -199,6 +199,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 		rangeCount += len(load.ranges)
 	}
 	request := &loadRequest{at: loads[0].at, startTime: c.host.Now(), ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
+	l.mutex.Lock()
 	for _, load := range loads {
 		for _, missed := range load.ranges {
 			hash := c.hashKey(missed.Span.Start)
@@ -214,6 +215,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 		}
 		load.pendingCount, load.ranges = len(load.ranges), nil
 	}
+	l.mutex.Unlock()
 	if len(request.ranges) == 0 {
 		return
 	}
@@ -221,11 +223,11 @@ func (l *Loader) sendRequest(loads []*Load) {
 	c.metrics.storageRequests.Inc()
 	c.metrics.storageReads.Add(float64(len(request.ranges)))
 	c.store.TryRead(request.at, request.ranges, loadTimeout, func(indexes []int, results []kv.ReadResult) {
-		l.mailbox.Post(loaderEvent{request: request, indexes: indexes, results: results})
+		l.answers.Post(loadAnswer{request, indexes, results})
 	})
 }
 
-func (l *Loader) installResults(answers []loaderEvent) {
+func (l *Loader) installResults(answers []loadAnswer) {
 	c := l.cache
 	for _, answer := range answers {
 		for index, result := range answer.results {
@@ -255,8 +257,9 @@ func (l *Loader) installResults(answers []loaderEvent) {
 }
 
 // finishReads continues the runs whose loads have no other read left.
-func (l *Loader) finishReads(answers []loaderEvent) {
+func (l *Loader) finishReads(answers []loadAnswer) {
 	now := l.cache.host.Now()
+	l.mutex.Lock()
 	for _, answer := range answers {
 		l.cache.metrics.loadSeconds.Observe((now - answer.request.startTime).Seconds())
 		for _, index := range answer.indexes {
@@ -270,6 +273,7 @@ func (l *Loader) finishReads(answers []loaderEvent) {
 			}
 		}
 	}
+	l.mutex.Unlock()
 	l.pool.AddAll(l.continuations)
 	clear(l.continuations)
 	l.continuations = l.continuations[:0]
