@@ -1,14 +1,10 @@
 package gateway
 
-import (
-	"time"
+import "time"
 
-	"github.com/readset/readset/internal/base/batch"
-)
-
-// minResumeBacklog is the delay of resumes from which the first updates of a connection share a write. Its queries then end up to
-// that delay apart, and a write for each would cost both ends a tenth of the reconnect.
-const minResumeBacklog = 20 * time.Millisecond
+// minSharedResumeTime is the duration of a resume that only a backlog explains. The first updates of its connection then share a
+// write, since a write for each would cost both ends a tenth of the reconnect.
+const minSharedResumeTime = 100 * time.Millisecond
 
 // endResume follows the first result of s, and its removal. It reports whether s was resuming, and another subscription
 // still is. The caller holds the mutex.
@@ -23,5 +19,5 @@ func (c *connection) endResume(s *subscription) (awaitsOthers bool) {
 
 // canDeferFirstUpdate reports whether the first update of s may wait for the next tick, or for the last resume of its connection.
 func (c *connection) canDeferFirstUpdate(s *subscription) bool {
-	return s.awaitedLabel == 0 && c.gateway.config.Pool.GetClassDelay(batch.Resume, batch.Continuation) >= minResumeBacklog
+	return s.awaitedLabel == 0 && c.gateway.getTime()-s.completeTime >= minSharedResumeTime
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,7 +17,6 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -86,36 +84,35 @@ func TestHandshakeResponseSharesTheWriteOfHello(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, refusal.status)
 }
 
-func TestResumesOfAConnectionShareAWriteOnlyBehindABacklog(t *testing.T) {
-	for _, hasBacklog := range []bool{false, true} {
+func TestResumesOfAConnectionShareAWriteOnlyIfTheyAreLate(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			const slowRunTime = 100 * time.Millisecond
+			newSlowQuery := func(runTime time.Duration) *functiontest.Function {
+				if isLate {
+					runTime += minSharedResumeTime
+				}
+				return &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) {
+					time.Sleep(runTime)
+					return function.Outcome{Value: []byte("null")}, nil
+				}}
+			}
 			listener := &simulatedListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
-			s := startServerOn(t, newStore(), listener, func(started *testServer) {
+			startServerOn(t, newStore(), listener, func(started *testServer) {
 				t.Cleanup(func() { time.Sleep(time.Minute); started.config.Pool.Close() }) // lets every task end
 				started.timeouts, started.sockets.waitForEvents = defaultTimeouts, pollForEvents
-				started.catalog.SetProgram(0, functiontest.Program{"keys:get": program["keys:get"], "keys:slow": {Body: func(*function.Call) (function.Outcome, error) {
-					time.Sleep(slowRunTime)
-					return function.Outcome{Value: []byte("null")}, nil
-				}}})
+				started.catalog.SetProgram(0, functiontest.Program{"keys:first": newSlowQuery(0), "keys:second": newSlowQuery(minSharedResumeTime / 2)})
 			})
-			conn, buffered, _, err := ws.Dialer{NetDial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.dial(ctx) }}.Dial(t.Context(), "ws://127.0.0.1:1"+protocol.SyncPath)
+			dialer := ws.Dialer{NetDial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.dial(ctx) }}
+			conn, buffered, _, err := dialer.Dial(t.Context(), "ws://127.0.0.1:1"+protocol.SyncPath)
 			require.NoError(t, err)
 			defer conn.Close()
 			socket := &rawSocket{Conn: conn, t: t, reader: bufio.NewReadWriter(buffered, nil)}
 			socket.expect(protocol.TypeHello)
-			if hasBacklog {
-				route := batch.Route{Class: batch.Resume, Cause: &batch.Flow{}}
-				for range 200 * runtime.GOMAXPROCS(0) {
-					s.config.Pool.AddTo(route, batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Millisecond) }))
-				}
-				time.Sleep(2 * minResumeBacklog)
-			}
 
-			const format = `{"type":"subscribe","id":%d,"function":%q,"args":{"key":"a"},"resume":{"timestamp":1}}`
-			socket.send(fmt.Sprintf(format, 1, "keys:get"), fmt.Sprintf(format, 2, "keys:slow"))
+			const format = `{"type":"subscribe","id":%d,"function":%q,"args":{},"resume":{"timestamp":1}}`
+			socket.send(fmt.Sprintf(format, 1, "keys:first"), fmt.Sprintf(format, 2, "keys:second"))
 			require.EqualValues(t, 1, socket.expect(protocol.TypeResult).ID)
-			require.Equal(t, hasBacklog, len(socket.lines) > 0, "the message also has the second result")
+			require.Equal(t, isLate, len(socket.lines) > 0, "the message also has the second result")
 			require.EqualValues(t, 2, socket.expect(protocol.TypeResult).ID)
 		})
 	}
