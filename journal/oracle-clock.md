@@ -33,7 +33,7 @@ No cluster version guards the new fields. A process that ignores them behaves as
 
 ## Costs
 
-- A wrong step of under 10 s is followed, as is one of under 5 minutes during a stop of all voters. Without lifetimes those limits are a day, and none.
+- A wrong step of under 10 s is followed, as is one of under 5 minutes during a [reboot of all voters](bugs/step-during-stop-is-followed.md). Without lifetimes those limits are a day, and none.
 - A right step of over 10 s needs a confirmation once rows expire. So does a suspension of all voters' machines.
 - A clock that is behind still dates rows in the past, and those expire early. Only the alert helps.
 - `readset dev` and `cluster up` set `FollowsClockSteps`, because a suspended laptop's monotonic clock stops.

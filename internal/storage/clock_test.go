@@ -90,6 +90,26 @@ func TestClocksThatStayAheadExpireNoLaterRequest(t *testing.T) {
 	})
 }
 
+func TestStepDuringAMeasuredStopOfAllVotersIsNotFollowed(t *testing.T) {
+	const stopDuration, step = 6 * time.Minute, 4 * time.Minute
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		require.NoError(t, c.client.GuardClock(timeout))
+		c.sleep(3 * time.Second)
+		measured, stopTime := c.nodes[0].node.GetMeasuredTime(), c.host.Now()
+		images := c.stopAllNodes()
+		c.sleep(stopDuration)
+		c.measuredTime = measured + kv.Timestamp((c.host.Now() - stopTime).Microseconds())
+		for nodeIndex, image := range images {
+			c.startNode(nodeIndex, image)
+		}
+		c.setClockOffsets(step)
+		c.sleep(10 * time.Second)
+		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+		require.InDelta(t, step.Seconds(), kv.GetClockLag(c.client).Seconds(), 2)
+	})
+}
+
+// The nodes have no storage.Config.MeasuredTime, as after a reboot of their machines.
 func TestKnownIssueStepDuringAStopOfAllVotersIsFollowed(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		require.NoError(t, c.client.GuardClock(timeout))

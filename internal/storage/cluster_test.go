@@ -55,6 +55,8 @@ type testCluster struct {
 	logger *slog.Logger
 	// maxClusterVersion is storage.Config.MaxClusterVersion for the nodes that start next.
 	maxClusterVersion clusterversion.Version
+	// measuredTime is storage.Config.MeasuredTime for the nodes that start next.
+	measuredTime kv.Timestamp
 }
 
 // testNode is one run of a storage node.
@@ -103,7 +105,7 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 		var err error
 		n.node, err = storage.Start(storage.Config{
 			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses, Zone: zone,
-			CheckAddress: func(uint64) error { return n.addressError }, Connections: n, MaxClusterVersion: maxClusterVersion,
+			CheckAddress: func(uint64) error { return n.addressError }, Connections: n, MaxClusterVersion: maxClusterVersion, MeasuredTime: c.measuredTime,
 			Logger: cmp.Or(c.logger, logger), Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/oracleclient"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
@@ -63,11 +64,15 @@ func Start(config Config) (_ *Node, err error) {
 	defer disk.Recover(&err)
 	h := config.Host
 	n := &Node{config: config, tickerSignal: h.NewSignal(), checkpointSignal: h.NewSignal()}
+	startTime := h.Now()
 	records, err := n.openStore()
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	n.connectComponents()
+	if config.MeasuredTime != 0 {
+		config.MeasuredTime += kv.Timestamp((h.Now() - startTime).Microseconds())
+	}
+	n.connectComponents(config.MeasuredTime)
 	n.regions.Load(records)
 	if config.ReceiveAsGuest != nil {
 		if err := config.ReceiveAsGuest(n.Pool); err != nil {
@@ -116,7 +121,8 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 	return records, n.identity.StartBoot(d)
 }
 
-func (n *Node) connectComponents() {
+// connectComponents takes Config.MeasuredTime as of now.
+func (n *Node) connectComponents(initialTime kv.Timestamp) {
 	config, h, tuning := n.config, n.config.Host, n.config.Tuning.WithDefaults()
 	metrics := newMetrics(config.Registerer)
 	n.outbox = newOutbox(config, n.info.Load)
@@ -147,7 +153,7 @@ func (n *Node) connectComponents() {
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
-		GetTimestamp:  func() uint64 { return n.Clock.GetStamp().GetTimestamp() },
+		GetTimestamp: func() uint64 { return n.Clock.GetStamp().GetTimestamp() }, MeasuredTime: initialTime,
 		FragmentBytes: tuning.FragmentBytes, IsReceiving: config.Mesh.IsReceiving, IsCopy: n.copy.isPending.Load(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity)
@@ -160,6 +166,9 @@ func (n *Node) connectComponents() {
 	}
 	metrics.registerGauges(config.Registerer, &n.Environment, n.regions.ListReplicas)
 }
+
+// GetMeasuredTime returns this node's value for oracle.Settings.MeasuredTime.
+func (n *Node) GetMeasuredTime() kv.Timestamp { return n.Peers.GetMeasuredTime(n.Host.Now()) }
 
 func (n *Node) flush() {
 	n.WAL.Flush()

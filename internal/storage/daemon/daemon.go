@@ -59,6 +59,7 @@ type Options struct {
 // the node has acknowledged, the daemon moves the store aside, and joins again with an empty one.
 type Daemon struct {
 	options  Options
+	clock    clockFile
 	registry atomic.Pointer[prometheus.Registry] // of the current store
 	cancel   context.CancelFunc
 	done     chan struct{}
@@ -86,6 +87,7 @@ func Start(options Options) (*Daemon, error) {
 		return nil, err
 	}
 	d := &Daemon{options: options, done: make(chan struct{})}
+	d.clock = clockFile{path: filepath.Join(options.DataDirectory, clockFileName), readClock: readBootClock}
 	running, err := d.recoverFromFailure(d.startInstance())
 	if err != nil {
 		return nil, err
@@ -133,6 +135,7 @@ func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 		if usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory); err == nil {
 			running.node.SetDiskSpace(usage.TotalBytes, usage.AvailBytes, isDiskFull(usage))
 		}
+		_ = d.clock.saveTime(running.node.GetMeasuredTime()) // without the file, the next start is like one after a reboot
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -203,7 +206,7 @@ func (d *Daemon) startInstance() (*instance, error) {
 		Host: system, Mesh: running.mesh, Engine: running.engine, Address: network.Address, Zone: options.Zone,
 		Connections: carrier, ReceiveAsGuest: carrier.ReceiveAsGuest, LogSignal: poller.NewThreadSignal(system.NewSignal()), MaxClusterVersion: options.MaxClusterVersion,
 		CheckAddress:  func(storeID uint64) error { return checkAdvertisedAddress(options, storeID, addressProbeTimeout) },
-		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Registerer: registry, Tuning: options.Tuning,
+		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Registerer: registry, Tuning: options.Tuning, MeasuredTime: d.clock.loadTime(),
 		OnFailure: func(err error) {
 			select {
 			case running.failures <- err:

@@ -10,7 +10,7 @@ const (
 	// MaxClockError is how far timestamps may be behind the time of day without an operator's confirmation, in a cluster whose rows
 	// expire. In any cluster, no function gets an answer about time that a larger lag could falsify.
 	MaxClockError = 10 * time.Second
-	// maxStopDuration replaces MaxClockError after a stop of all voters, whose duration no monotonic clock measures.
+	// maxStopDuration replaces MaxClockError after a stop of all voters whose duration no monotonic clock has measured.
 	maxStopDuration = 5 * time.Minute
 	// maxUnguardedStep replaces MaxClockError in a cluster whose rows do not expire. It is the default retention of requests, whose
 	// floor a larger step would move into the future.

@@ -59,7 +59,7 @@ type Settings struct {
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
 	Clock kv.Timestamp
 	// MeasuredTime is the latest time that a voter has measured: a timestamp that it has heard of, plus the monotonic time since. It
-	// is 0 if none has heard of one since it started.
+	// is 0 if none has heard of one since it started, or has a storage.Config.MeasuredTime.
 	MeasuredTime kv.Timestamp
 	// IsClockGuarded means that rows expire, and FollowsClockSteps that timestamps follow Clock in any case; see guardedClock.
 	IsClockGuarded, FollowsClockSteps bool

@@ -42,6 +42,8 @@ type Config struct {
 	IsReceiving func(address string) bool
 	// GetTimestamp returns the newest timestamp that the oracle has reported to this store, or 0. It may be nil.
 	GetTimestamp func() uint64
+	// MeasuredTime is the first result of Table.GetMeasuredTime.
+	MeasuredTime uint64
 	// FragmentBytes is 0 for DefaultFragmentBytes.
 	FragmentBytes int
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
@@ -86,6 +88,9 @@ func NewTable(config Config, info *wire.ClusterInfo) *Table {
 		if store.Id != config.Identity.GetStoreID() && store.State != wire.StoreRecord_REPLACED {
 			t.getPeer(store.Id).usedUntilTick = retentionTicks
 		}
+	}
+	if config.MeasuredTime != 0 {
+		t.measured.set(config.MeasuredTime, config.Host.Now())
 	}
 	t.isClusterCopy.Store(config.CopyState.IsClusterCopy)
 	for _, storeID := range config.CopyState.DiscardedStoreIDs {

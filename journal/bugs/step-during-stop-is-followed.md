@@ -1,0 +1,13 @@
+# A step of the clocks during a stop of all voters was followed (partly open)
+
+- **Found by** a review of the known issues.
+- **Symptom.** The storage clocks stepped 4 minutes ahead while all voters of the system region were stopped. Timestamps followed, so rows expired that much early. Without a lifetime any step was followed.
+- **Cause.** The voters [measure an outage](../oracle-clock.md#revision-a-lag-is-known-and-affects-answers) with the monotonic clocks of their processes, which ended with them.
+- **Fix.** On Linux a node writes the id of the kernel's boot, and its measured time less `CLOCK_BOOTTIME`, to the file `measured-time`. The next process of that boot continues the measurement. So the stop is followed
+  however long it was, and the step is not. Earlier releases ignore the file.
+- **Cost.** A right step of over 10 s during such a stop, or a pause of the virtual machine, now needs a confirmation once rows expire, as it does while the nodes run.
+- **No fix is possible after a reboot of every voter's machine.** Compare a stop of 4 minutes with a stop of 10 s during which the clocks step ahead by 3 minutes and 50 s. In both, the nodes start with the same disks,
+  the same time of day and new boots, so they must act alike. If they follow, the second case expires rows early. If they wait for a confirmation, every power cut of over 10 s stops all jobs,
+  and all functions that ask about that time, until an operator comes. Only a clock outside the voters could tell the cases apart, and nothing says that it is right or has outlasted the outage.
+  The limit of 5 minutes bounds the error of the first choice. `TestKnownIssueStepDuringAStopOfAllVotersIsFollowed` shows it.
+- **Test.** `TestClockStepDuringAStopWithoutARebootAwaitsConfirmation`, `TestStepDuringAMeasuredStopOfAllVotersIsNotFollowed`, `TestClockFileMeasuresAStopWithinOneBoot`.
