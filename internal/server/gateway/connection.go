@@ -36,7 +36,6 @@ type connection struct {
 	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription
-	resumingCount int        // of the subscriptions with isResuming
 	sequences     *sequences // nil until a mutation has a sequence number
 	sentURLs      *[]string  // the Gateway.advertisedURLs that the client has
 	sentHomes     *protocol.HomeRules
@@ -334,10 +333,6 @@ func (c *connection) subscribe(request *protocol.Request) *function.Error {
 	}
 	c.mutex.Lock()
 	c.subscriptions[s.id], s.completeTime = s, c.gateway.getTime()
-	s.isResuming = s.sentLabel != 0
-	if s.isResuming {
-		c.resumingCount++
-	}
 	s.rebind(c, c.principal)
 	current, isSuspended := s.binding, c.isSuspended
 	c.mutex.Unlock()
@@ -360,7 +355,6 @@ func (c *connection) removeSubscription(s *subscription) schedulerHandle {
 		return nil
 	}
 	delete(c.subscriptions, s.id)
-	c.endResume(s)
 	c.gateway.limits.release(&c.account, s.getUsage())
 	handle := s.unbind()
 	s.releaseMemory()

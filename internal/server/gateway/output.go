@@ -181,10 +181,6 @@ func (c *connection) markDirtyWithDeadline(s *subscription, timeLeft time.Durati
 
 func (c *connection) notify(s *subscription, when urgency) {
 	c.markDirty(s)
-	awaitsOthers := s.latestLabel > s.sentLabel && c.endResume(s)
-	if awaitsOthers && c.canDeferFirstUpdate(s) {
-		when = atNextTick
-	}
 	if when == atLowPriority && !s.latest.isLowPriority && s.latest.pushCount.Load() < maxPromptPushCount {
 		s.latest.pushCount.Add(1)
 		when = promptly

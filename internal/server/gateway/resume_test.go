@@ -1,25 +1,18 @@
 package gateway
 
 import (
-	"bufio"
-	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -82,38 +75,4 @@ func TestHandshakeResponseSharesTheWriteOfHello(t *testing.T) {
 
 	refusal := s.sendHTTP(http.MethodGet, protocol.SyncPath, "", "Upgrade", "websocket", "Connection", "Upgrade", "Sec-WebSocket-Version", "13", "Sec-WebSocket-Key", "short")
 	require.Equal(t, http.StatusBadRequest, refusal.status)
-}
-
-func TestResumesOfAConnectionShareAWriteOnlyIfTheyAreLate(t *testing.T) {
-	for _, isLate := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			newSlowQuery := func(runTime time.Duration) *functiontest.Function {
-				if isLate {
-					runTime += minSharedResumeTime
-				}
-				return &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) {
-					time.Sleep(runTime)
-					return function.Outcome{Value: []byte("null")}, nil
-				}}
-			}
-			listener := &simulatedListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
-			startServerOn(t, newStore(), listener, func(started *testServer) {
-				t.Cleanup(func() { time.Sleep(time.Minute); started.config.Pool.Close() }) // lets every task end
-				started.timeouts, started.sockets.waitForEvents = defaultTimeouts, pollForEvents
-				started.catalog.SetProgram(0, functiontest.Program{"keys:first": newSlowQuery(0), "keys:second": newSlowQuery(minSharedResumeTime / 2)})
-			})
-			dialer := ws.Dialer{NetDial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.dial(ctx) }}
-			conn, buffered, _, err := dialer.Dial(t.Context(), "ws://127.0.0.1:1"+protocol.SyncPath)
-			require.NoError(t, err)
-			defer conn.Close()
-			socket := &rawSocket{Conn: conn, t: t, reader: bufio.NewReadWriter(buffered, nil)}
-			socket.expect(protocol.TypeHello)
-
-			const format = `{"type":"subscribe","id":%d,"function":%q,"args":{},"resume":{"timestamp":1}}`
-			socket.send(fmt.Sprintf(format, 1, "keys:first"), fmt.Sprintf(format, 2, "keys:second"))
-			require.EqualValues(t, 1, socket.expect(protocol.TypeResult).ID)
-			require.Equal(t, isLate, len(socket.lines) > 0, "the message also has the second result")
-			require.EqualValues(t, 2, socket.expect(protocol.TypeResult).ID)
-		})
-	}
 }

@@ -37,14 +37,13 @@ type subscriber interface {
 type subscription struct {
 	slot
 	leaseState
-	id         uint64
-	isGroup    bool
-	isResuming bool          // it has a resume label, and has had no result
-	isDirty    bool          // it is in its connection's list
-	staleTime  time.Duration // from when it is stale, while it stays in that list
-	nextDirty  *subscription
-	binding    *binding // nil once closed
-	memory     *budget.Account
+	id        uint64
+	isGroup   bool
+	isDirty   bool          // it is in its connection's list
+	staleTime time.Duration // from when it is stale, while it stays in that list
+	nextDirty *subscription
+	binding   *binding // nil once closed
+	memory    *budget.Account
 	retainedValues
 
 	minInterval time.Duration   // see scheduler.Request
