@@ -107,14 +107,14 @@ type loadAnswer struct {
 	request *loadRequest
 	indexes []int
 	results []kv.ReadResult
+	time    time.Duration // of its arrival
 }
 
 // loadRequest is one call of Store.TryRead.
 type loadRequest struct {
-	at        kv.Stamp
-	startTime time.Duration
-	ranges    []kv.ReadRange
-	reads     []sharedRead // parallel to ranges
+	at     kv.Stamp
+	ranges []kv.ReadRange
+	reads  []sharedRead // parallel to ranges
 }
 
 // sharedRead is the read of one range.
@@ -198,7 +198,7 @@ func (l *Loader) sendRequest(loads []*Load) {
 	for _, load := range loads {
 		rangeCount += len(load.ranges)
 	}
-	request := &loadRequest{at: loads[0].at, startTime: c.host.Now(), ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
+	request := &loadRequest{at: loads[0].at, ranges: make([]kv.ReadRange, 0, rangeCount), reads: make([]sharedRead, 0, rangeCount)}
 	l.mutex.Lock()
 	for _, load := range loads {
 		for _, missed := range load.ranges {
@@ -222,8 +222,11 @@ func (l *Loader) sendRequest(loads []*Load) {
 	includeDoubts(request.ranges, loaded.FindExtendedIndex)
 	c.metrics.storageRequests.Inc()
 	c.metrics.storageReads.Add(float64(len(request.ranges)))
+	startTime := c.host.Now()
 	c.store.TryRead(request.at, request.ranges, loadTimeout, func(indexes []int, results []kv.ReadResult) {
-		l.answers.Post(loadAnswer{request, indexes, results})
+		now := c.host.Now()
+		c.metrics.loadSeconds.Observe((now - startTime).Seconds())
+		l.answers.Post(loadAnswer{request, indexes, results, now})
 	})
 }
 
@@ -261,7 +264,7 @@ func (l *Loader) finishReads(answers []loadAnswer) {
 	now := l.cache.host.Now()
 	l.mutex.Lock()
 	for _, answer := range answers {
-		l.cache.metrics.loadSeconds.Observe((now - answer.request.startTime).Seconds())
+		l.cache.metrics.installSeconds.Observe((now - answer.time).Seconds())
 		for _, index := range answer.indexes {
 			read := &answer.request.reads[index]
 			if l.reads[read.hash] == read {

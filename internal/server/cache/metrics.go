@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	storageReads, storageRequests, evictions, resets prometheus.Counter
-	fetchSeconds, loadSeconds                        prometheus.Observer
+	fetchSeconds, loadSeconds, installSeconds        prometheus.Observer
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
@@ -28,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
 	return metrics{
 		fetchSeconds:    stage.NewObserver(registerer, "fetch"),
 		loadSeconds:     stage.NewObserver(registerer, "load"),
+		installSeconds:  stage.NewObserver(registerer, "install"),
 		storageReads:    newCounter("readset_storage_reads_total", "Keys and ranges read from storage."),
 		storageRequests: newCounter("readset_storage_read_batches_total", "Batches of reads sent to storage."),
 		evictions:       newCounter("readset_cache_evictions_total", "Keys and ranges evicted at the memory limit."),

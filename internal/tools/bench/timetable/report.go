@@ -15,7 +15,7 @@ import (
 // stageNames are the histograms of a report: the stages of a commit and its pushes in their order, those of a new subscription, and then totals.
 var stageNames = []string{
 	"queue", "run", "commit", "lock", "timestamp", "replicate", "resolve", "fetch", "rerun", "write",
-	"join", "load", "first_result",
+	"join", "load", "install", "first_result",
 	"mutation_seconds", "commit_to_push_seconds", "round_trip_seconds", networkRoundTrip, timerDelay,
 }
 
