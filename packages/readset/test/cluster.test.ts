@@ -290,34 +290,41 @@ test("a server's answer to the probe lets a full storage send a mutation under i
 test("mutations take effect once and in order while one server is paused and another is killed", async (t) => {
   const client = createClient(t, { urls: cluster.urls, shuffle: false });
   const expected = Array.from({ length: 90 }, (_, index) => index);
-  const shown: { entries: number[]; timestamp: number }[] = [];
+  const shown: { entries: number[]; timestamp: number; callCount: number }[] = [];
+  let callCount = 0;
   const log = client.subscribe(
     api.logs.read,
     { id: "order" },
-    ({ value, timestamp }) => value && shown.push({ entries: value, timestamp }),
+    ({ value, timestamp }) => value && shown.push({ entries: value, timestamp, callCount }),
   );
   await log.waitForTimestamp(1);
-  t.after(() => cluster.signalServer(0, "SIGCONT"));
-  const replies = expected.map(async (entry) => {
-    const reply = await client.mutate(
+  const appendEntry = (entry: number) => {
+    callCount++;
+    return client.mutate(
       api.logs.append,
       { id: "order", entry },
-      {
-        optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, entry]),
-      },
+      { optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, entry]) },
     );
-    // The next mutation is in flight when the signal arrives.
-    if (entry === 30) setImmediate(() => cluster.signalServer(0, "SIGSTOP"));
-    if (entry === 60) setImmediate(() => cluster.signalServer(1, "SIGKILL"));
-    return reply.timestamp;
-  });
-  const final = await log.waitForTimestamp((await Promise.all(replies)).at(-1)!);
+  };
+  const getServerIndex = () => cluster.urls.indexOf(client.getConnectionState().url!);
+  // The client pipelines mutations, so only those that it sends after a signal are certain to need another server.
+  const replies = expected.slice(0, 45).map(appendEntry);
+  await replies[30]!;
+  const pausedIndex = getServerIndex();
+  t.after(() => cluster.signalServer(pausedIndex, "SIGCONT"));
+  cluster.signalServer(pausedIndex, "SIGSTOP");
+  replies.push(...expected.slice(45, 75).map(appendEntry));
+  await replies[60]!;
+  const killedIndex = getServerIndex();
+  cluster.signalServer(killedIndex, "SIGKILL");
+  replies.push(...expected.slice(75).map(appendEntry));
+  const final = await log.waitForTimestamp((await Promise.all(replies)).at(-1)!.timestamp);
   assert.deepEqual(
-    [final.value, final.isOptimistic, client.getConnectionState().url],
-    [expected, false, cluster.urls[2]],
+    [final.value, final.isOptimistic, [pausedIndex, killedIndex, getServerIndex()].sort()],
+    [expected, false, [0, 1, 2]],
   );
-  shown.forEach(({ entries, timestamp }, index) => {
-    assert.deepEqual(entries, expected.slice(0, index));
+  shown.forEach(({ entries, timestamp, callCount }, index) => {
+    assert.deepEqual(entries, expected.slice(0, callCount));
     assert.ok(timestamp >= (shown[index - 1]?.timestamp ?? 0));
   });
 });
