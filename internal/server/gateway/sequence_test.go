@@ -122,9 +122,11 @@ func TestRefusalAtArrivalIsAnsweredInOrder(t *testing.T) {
 }
 
 func TestClosedConnectionDropsItsQueuedMutations(t *testing.T) {
-	s := startServer(t, newStore())
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Request = time.Hour })
 	socket, resume := s.dial(), s.stallKeyA()
-	socket.send(slices.Repeat(formatSequence(1), maxSequencedCount)...)
+	socket.send(formatSequence(1)...)
+	waitUntil(t, func() bool { return s.programLoadCount.Load() > 0 }) // or it might wait for the parsing of the others, and be refused
+	socket.send(slices.Repeat(formatSequence(1), maxSequencedCount-1)...)
 	socket.send(formatSequence(1)...)
 	require.Zero(t, socket.expectError(errorcode.LimitExceeded, "16384 unanswered mutations").ID)
 

@@ -92,7 +92,7 @@ func TestRequestFromBeforeTheBackupDoesNotRunAgainAfterTheRestore(t *testing.T) 
 	require.NoError(t, target.client.SplitRegions([][]byte{{kv.RequestPrefix, 100}}, testTimeout))
 	target.requireAdminCommand("restore", directory)
 	for _, request.Hash[0] = range []byte{1, 200} {
-		_, err := target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{request}}, testTimeout)
+		_, err := target.commitWithRetries(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{request}})
 		require.ErrorIs(t, err, kv.ErrRequestExpired)
 	}
 	target.putValues(map[string]string{"new": "v"})
@@ -247,7 +247,7 @@ func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes i
 		request.Home = getTestHome(request.Hash)
 		request.TimeMillis, request.Reply = uint64(time.Now().Add(lead).UnixMilli()), fmt.Appendf(nil, "%*d", replyBytes, index)
 	}
-	result, err := retryUnknownOutcome(func() (kv.CommitResult, error) { return c.client.Commit(group, testTimeout) })
+	result, err := c.commitWithRetries(group)
 	require.NoError(c.t, err)
 	for index, request := range group.Requests {
 		record := kv.CommittedRequest{Hash: request.Hash, TimeMillis: request.TimeMillis, Timestamp: result.Timestamp - uint64(count-1-index), Reply: request.Reply}
@@ -263,20 +263,7 @@ func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes i
 
 func (c *testCluster) findRequest(record kv.CommittedRequest) (*kv.CommittedRequest, error) {
 	request := kv.Request{Hash: record.Hash, Home: getTestHome(record.Hash), TimeMillis: record.TimeMillis}
-	return retryUnknownOutcome(func() (*kv.CommittedRequest, error) { return c.client.FindRequest(request, testTimeout) })
-}
-
-// retryUnknownOutcome repeats an attempt that has request records, as a server does. An attempt with one participant
-// ends with kv.ErrOutcomeUnknown after 600 ms, whatever its timeout, and the next one can conflict with it.
-func retryUnknownOutcome[T any](attempt func() (T, error)) (T, error) {
-	deadline := time.Now().Add(testTimeout)
-	for isRetry := false; ; isRetry = true {
-		result, err := attempt()
-		shouldRetry := errors.Is(err, kv.ErrOutcomeUnknown) || isRetry && errors.Is(err, kv.ErrConflict)
-		if !shouldRetry || time.Now().After(deadline) {
-			return result, err
-		}
-	}
+	return retryAttempt(func() (*kv.CommittedRequest, error) { return c.client.FindRequest(request, testTimeout) })
 }
 
 // checkedContext calls check whenever it is asked for its error, as a restore does before each transaction.
@@ -460,7 +447,7 @@ func TestRestoreReplacesTheRecordOfAnEarlyRefusal(t *testing.T) {
 	_, err := backup.Create(t.Context(), source.client, location, backup.Options{})
 	require.NoError(t, err)
 	refused := kv.Request{Hash: records[1].Hash, TimeMillis: records[1].TimeMillis}
-	_, err = target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{refused}}, testTimeout)
+	_, err = target.commitWithRetries(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{refused}})
 	require.NoError(t, err)
 
 	_, err = backup.Restore(t.Context(), target.client, location, backup.Options{})

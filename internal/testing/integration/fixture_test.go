@@ -167,6 +167,23 @@ func runTransaction(client *kvclient.Client, body func(*transaction) string) (st
 	}
 }
 
+// retryAttempt repeats an attempt that has request records and no reads, as a server does. Whatever its timeout, a slow sync or a
+// descheduled node ends it with kv.ErrOutcomeUnknown after 600 ms, or with kv.ErrConflict once a recovery has aborted it.
+func retryAttempt[T any](attempt func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
+		result, err := attempt()
+		shouldRetry := errors.Is(err, kv.ErrOutcomeUnknown) || errors.Is(err, kv.ErrConflict)
+		if !shouldRetry || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}
+
+// commitWithRetries uses retryAttempt, so the result can have the records of an earlier attempt as Duplicates.
+func (c *testCluster) commitWithRetries(transaction *kv.Transaction) (kv.CommitResult, error) {
+	return retryAttempt(func() (kv.CommitResult, error) { return c.client.Commit(transaction, testTimeout) })
+}
+
 func (c *testCluster) putValues(values map[string]string) kv.Timestamp {
 	c.t.Helper()
 	_, timestamp, err := runTransaction(c.client, func(attempt *transaction) string {

@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -86,7 +87,10 @@ func TestReadsAndCommitsAcrossRegions(t *testing.T) {
 	require.Equal(t, getKey("b"), results[1].ResumeKey)
 
 	stale := &kv.Transaction{Snapshot: stamp, Reads: []kv.Span{span}, Writes: []kv.Pair{{Key: getKey("c2"), Value: []byte("5")}}}
-	_, err = c.client.Commit(stale, testTimeout)
+	waitUntil(t, "an attempt has an outcome", func() bool {
+		_, err = c.client.Commit(stale, testTimeout)
+		return !errors.Is(err, kv.ErrOutcomeUnknown)
+	})
 	require.ErrorIs(t, err, kv.ErrConflict)
 	stale.Writes[0].Value = make([]byte, kv.MaxValueBytes+1)
 	_, err = c.client.Commit(stale, testTimeout)
@@ -104,11 +108,24 @@ func TestRetriedRequestCommitsOnce(t *testing.T) {
 		for _, hash := range hashes {
 			attempt.Requests = append(attempt.Requests, kv.Request{Hash: [16]byte{hash}, TimeMillis: requestMillis, Reply: []byte(name)})
 		}
-		result, err := c.client.Commit(attempt, testTimeout)
+		result, err := c.commitWithRetries(attempt)
 		require.NoError(t, err)
 		return result
 	}
+	findRecord := func(hash byte) *kv.CommittedRequest {
+		found, err := retryAttempt(func() (*kv.CommittedRequest, error) {
+			return c.client.FindRequest(kv.Request{Hash: [16]byte{hash}, TimeMillis: requestMillis}, testTimeout)
+		})
+		require.NoError(t, err)
+		return found
+	}
 	single, group := commit("b0", 1), commit("b1", 2, 200)
+	if len(single.Duplicates) > 0 { // the outcome of an earlier attempt was unknown
+		single.Timestamp = findRecord(1).Timestamp
+	}
+	if len(group.Duplicates) > 0 {
+		group.Timestamp = findRecord(200).Timestamp
+	}
 	records := []kv.CommittedRequest{
 		{Hash: [16]byte{1}, TimeMillis: requestMillis, Timestamp: single.Timestamp, Reply: []byte("b0")},
 		{Hash: [16]byte{2}, TimeMillis: requestMillis, Timestamp: group.Timestamp - 1, Reply: []byte("b1")},
@@ -119,8 +136,6 @@ func TestRetriedRequestCommitsOnce(t *testing.T) {
 	for _, record := range records {
 		require.Equal(t, kv.CommitResult{Duplicates: []kv.CommittedRequest{record}}, commit("c1", 3, record.Hash[0]))
 	}
-	found, err := c.client.FindRequest(kv.Request{Hash: [16]byte{3}, TimeMillis: requestMillis}, testTimeout)
-	require.NoError(t, err)
-	require.Nil(t, found, "a request beside a duplicate has not committed")
+	require.Nil(t, findRecord(3), "a request beside a duplicate has not committed")
 	require.Equal(t, []string{"b0", "b1"}, slices.Sorted(maps.Keys(readValues(t, c.client, ""))))
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -79,10 +78,7 @@ func commitPairs(t *testing.T, client *kvclient.Client, pairs ...kv.Pair) kv.Tim
 	}
 	request := kv.Request{TimeMillis: uint64(time.Now().UnixMilli())}
 	binary.BigEndian.PutUint64(request.Hash[:], getStamp().Timestamp)
-	require.EventuallyWithT(t, func(t *assert.CollectT) { // an attempt on a slow machine ends with an unknown outcome
-		_, err := client.Commit(&kv.Transaction{Snapshot: getStamp(), Writes: pairs, Requests: []kv.Request{request}}, DefaultTimeout)
-		require.NoError(t, err)
-	}, time.Minute, time.Millisecond)
+	require.NoError(t, commitWithRetries(t, client, request, pairs...))
 	return getStamp().Timestamp
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -41,10 +42,20 @@ func createBackupWithoutRecords(t *testing.T, age time.Duration) Location {
 
 // commitRequest commits a request from a clock that is lead ahead.
 func commitRequest(t *testing.T, client *kvclient.Client, lead time.Duration) error {
-	stamp, err := client.GetFreshStamp(DefaultTimeout)
-	require.NoError(t, err)
-	_, err = client.Commit(&kv.Transaction{Snapshot: stamp, Requests: []kv.Request{{TimeMillis: uint64(time.Now().Add(lead).UnixMilli())}}}, DefaultTimeout)
-	return err
+	return commitWithRetries(t, client, kv.Request{TimeMillis: uint64(time.Now().Add(lead).UnixMilli())})
+}
+
+// commitWithRetries repeats an attempt that a slow sync or a descheduled node has left unknown or has aborted, as a server does.
+func commitWithRetries(t *testing.T, client *kvclient.Client, request kv.Request, writes ...kv.Pair) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		stamp, err := client.GetFreshStamp(DefaultTimeout)
+		require.NoError(t, err)
+		_, err = client.Commit(&kv.Transaction{Snapshot: stamp, Writes: writes, Requests: []kv.Request{request}}, DefaultTimeout)
+		shouldRetry := errors.Is(err, kv.ErrOutcomeUnknown) || errors.Is(err, kv.ErrConflict)
+		if !shouldRetry || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func TestRequestThatABackupWithoutRecordsMayContainIsRefused(t *testing.T) {

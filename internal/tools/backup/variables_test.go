@@ -15,11 +15,8 @@ func TestBackupHoldsVariablesOnlyUnderAKey(t *testing.T) {
 	source := startEmptyCluster(t)
 	secret := kv.Pair{Key: variablestore.NewKey("SMS_KEY"), Value: variablestore.EncodeValue("the value")}
 	row := kv.Pair{Key: []byte{kv.TablePrefix, 1}, Value: []byte("row")}
-	stamp, err := source.GetFreshStamp(DefaultTimeout)
-	require.NoError(t, err)
-	_, err = source.Commit(&kv.Transaction{Snapshot: stamp, Writes: []kv.Pair{secret, row}}, DefaultTimeout)
-	require.NoError(t, err)
-	_, err = Create(t.Context(), source, directory(t.TempDir()), Options{VariablesKey: "short"})
+	commitPairs(t, source, secret, row)
+	_, err := Create(t.Context(), source, directory(t.TempDir()), Options{VariablesKey: "short"})
 	require.ErrorContains(t, err, "the minimum is 16")
 
 	for _, keys := range [][2]string{{"", key}, {key, ""}, {key, key}} {
