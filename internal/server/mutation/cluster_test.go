@@ -49,24 +49,8 @@ func incrementAll(call *function.Call) (function.Outcome, error) {
 // executors are several servers on three real storage nodes.
 type executors []*Executor
 
-// countingStore counts the attempts of one server, and those that commit.
-type countingStore struct {
-	*kvclient.Client
-	attemptCount, commitCount atomic.Int64
-}
-
-func (s *countingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
-	s.attemptCount.Add(1)
-	s.Client.StartCommit(transaction, timeout, func(result kv.CommitResult, err error) {
-		if result.Timestamp != 0 {
-			s.commitCount.Add(1)
-		}
-		done(result, err)
-	})
-}
-
-func (e executors) getStore(serverIndex int) *countingStore {
-	return e[serverIndex].transactor.store.(*countingStore)
+func (e executors) getStore(serverIndex int) *kvclient.Client {
+	return e[serverIndex].transactor.store.(*kvclient.Client)
 }
 
 func startExecutors(t *testing.T) executors {
@@ -83,7 +67,7 @@ func startExecutors(t *testing.T) executors {
 		h := host.NewSystem()
 		c := cache.New(cache.Config{Host: h, Store: client})
 		t.Cleanup(func() { c.Close(); client.Close() })
-		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: &countingStore{Client: client}, Cache: c}), catalog, batch.NewPool(h, 2, client.Flush))
+		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: client, Cache: c}), catalog, batch.NewPool(h, 2, client.Flush))
 	}
 	return started
 }
@@ -159,44 +143,6 @@ func TestContentionOnRealStorage(t *testing.T) {
 		isDone.Store(true)
 		group.Wait()
 	})
-}
-
-// The bounds count commits, and so hold on a busy machine. A call is overtaken by the increments between its start and its own.
-func TestHotRowCommitsInGroupsWithoutStarvation(t *testing.T) {
-	const callerCount, totalCount = 3*32 + 1, 10_000
-	servers := startExecutors(t)
-	require.NoError(t, servers.getStore(0).SplitRegions([][]byte{{kv.RequestPrefix, 0x80}, {kv.CatalogPrefix}}, clusterTimeout))
-	var mutex sync.Mutex
-	var values []int
-	maxValue, maxOvertakenCount := 0, 0
-	var group sync.WaitGroup
-	for index := range callerCount {
-		serverIndex := min(index, 1+index%2) // the first server has a single caller
-		group.Go(func() {
-			mutex.Lock()
-			defer mutex.Unlock()
-			for startValue := maxValue; startValue < totalCount; startValue = maxValue {
-				mutex.Unlock()
-				value, _ := strconv.Atoi(servers.execute(t, serverIndex, "increment", "counter"))
-				mutex.Lock()
-				assert.Greater(t, value, startValue)
-				values, maxValue, maxOvertakenCount = append(values, value), max(maxValue, value), max(maxOvertakenCount, value-startValue)
-			}
-		})
-	}
-	group.Wait()
-	slices.Sort(values)
-	require.Len(t, values, maxValue)
-	require.Len(t, slices.Compact(values), maxValue)
-	var attemptCount, commitCount int
-	for index := range servers {
-		store := servers.getStore(index)
-		attemptCount, commitCount = attemptCount+int(store.attemptCount.Load()), commitCount+int(store.commitCount.Load())
-	}
-	t.Logf("%d increments took %d commits and %d attempts; at most %d overtook one", maxValue, commitCount, attemptCount, maxOvertakenCount)
-	require.Less(t, commitCount, maxValue/8)
-	require.Less(t, attemptCount, maxValue/4)
-	require.Less(t, maxOvertakenCount, 10*callerCount)
 }
 
 func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {

@@ -306,7 +306,7 @@ test("mutations take effect once and in order while one server is paused and ano
       { optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, entry]) },
     );
   };
-  const getServerIndex = () => cluster.urls.indexOf(client.getConnectionState().url!);
+  const getServerIndex = () => cluster.urls.indexOf(client.getConnectionState().url);
   // The client pipelines mutations, so only those that it sends after a signal are certain to need another server.
   const replies = expected.slice(0, 45).map(appendEntry);
   await replies[30]!;
