@@ -57,3 +57,17 @@ Sorting a pass by caller was to put the pushes of a socket into one write. The b
 ## Cost
 
 A second write within the interval reaches a large herd up to 600 ms later than it could. The pass for each class and its two buffers are gone, and each pass allocates its list.
+
+## On the fleet
+
+An earlier run on 12 servers of 8 cores had its last delivery after 1.1 s, and I suspected the schedule of 350 ms and the ramp of the writes. **Neither sets that time.** A later run had a median of 139 ms and a last delivery of 704, and its servers' samples show:
+
+- A server's 16,667 patches and their writes take 0.10 to 0.25 s of CPU, so one job ends them ahead of the schedule. Without a collection, a server was done within one or two samples of 250 ms.
+- In about 20 of the 60 pairs of a write and a server, a collection ran during the pass. Those took 0.9 to 1.8 s of CPU and two or three samples, and mutations queued for up to 180 ms.
+- Bystanders had a p99 of 303 ms, against 159 without the herd. Two servers had lost over 3 cores to their hosts.
+
+Chance explains only half of those collections. The patches copy 75 MB of results, and the process took the last 100 ms for its rate of allocation, so it started a collection up to a third of the headroom early. It now takes the mean of about a second.
+In a program with a server's heap, garbage and bursts, three pairs of runs with 70 bursts each, a collection met 21, 24 and 20 bursts before, and 17, 12 and 15 after.
+
+Copying without clearing the memory first looked like half of a patch in one profile. That was the first touch of new pages, and later writes did not have it. A shorter schedule was not tried, since the servers' tunnels are at their packet limit.
+What is left is the copy of each whole result, and the collections that a herd meets by chance.

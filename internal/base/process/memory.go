@@ -107,8 +107,15 @@ func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
 	}
 }
 
+// smoothAllocation returns the next mean of the bytes that an adjustmentInterval allocates. The results of a herd are one burst, from
+// which a collection must not be predicted: it would start just when the herd needs the processors. See journal/herd-passes.md.
+func smoothAllocation(meanBytes, lastBytes int64) int64 {
+	const intervalCount = 10
+	return meanBytes + (lastBytes-meanBytes)/intervalCount
+}
+
 // isCollectionDue reports whether a collection must start now to end within the headroom, given the garbage so far, the bytes
-// that the last adjustmentInterval has added to it, and the duration of the last collection.
+// that a recent adjustmentInterval has added to it, and the duration of the last collection.
 func (s collectorSettings) isCollectionDue(garbageBytes, recentBytes int64, collectionTime time.Duration) bool {
 	expectedBytes := recentBytes * int64(collectionTime/adjustmentInterval+1)
 	return garbageBytes+min(expectedBytes, s.headroomBytes/maxAdvanceDivisor) >= s.headroomBytes
@@ -120,6 +127,7 @@ func (m Memory) adjustCollector() {
 	maxLimitBytes, hasFixedPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") != ""
 	var current collectorSettings
 	var fastAllocationEnd time.Time
+	var recentBytes int64
 	var previous, collected memoryUsage // the last measurement, and the first after the last collection
 	var isCollecting atomic.Bool
 	var meter idleMeter              // guarded by isCollecting
@@ -143,7 +151,8 @@ func (m Memory) adjustCollector() {
 		if usage.collectionCount != collected.collectionCount {
 			collected = usage
 		}
-		garbageBytes, recentBytes := usage.allocatedBytes-collected.allocatedBytes, usage.allocatedBytes-previous.allocatedBytes
+		garbageBytes := usage.allocatedBytes - collected.allocatedBytes
+		recentBytes = smoothAllocation(recentBytes, usage.allocatedBytes-previous.allocatedBytes)
 		if !hasFixedPercent && !wasCollecting && settings.isCollectionDue(garbageBytes, recentBytes, collectionTime) {
 			usedCores := (usage.cpuTime - previous.cpuTime).Seconds() / usage.time.Sub(previous.time).Seconds()
 			isCollecting.Store(true)

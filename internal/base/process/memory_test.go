@@ -44,6 +44,17 @@ func TestCollectionStartsEarlyByWhatIsAllocatedDuringIt(t *testing.T) {
 	}
 }
 
+// The figures are in MiB, from a server of the fleet and the results of one herd.
+func TestOnlyLastingAllocationStartsACollectionEarly(t *testing.T) {
+	const steadyBytes, burstBytes, garbageBytes = 13, 63, 750
+	settings, recentBytes, intervalCount := collectorSettings{headroomBytes: 900}, int64(steadyBytes), 0
+	for ; intervalCount < 100 && !settings.isCollectionDue(garbageBytes, recentBytes, 4*adjustmentInterval); intervalCount++ {
+		recentBytes = smoothAllocation(recentBytes, burstBytes)
+	}
+	require.Greater(t, intervalCount, 3, "the patches of a herd take 3 intervals")
+	require.LessOrEqual(t, intervalCount, 6)
+}
+
 func TestSmallBudgetHasALargerMargin(t *testing.T) {
 	for budgetBytes, expectedMarginBytes := range map[int64]int64{600 << 20: 100 << 20, gibibyte: minMarginBytes, 10 * gibibyte: gibibyte} {
 		require.Equal(t, budgetBytes-expectedMarginBytes, Memory{BudgetBytes: budgetBytes}.computeSettings(memoryUsage{}).limitBytes)
