@@ -36,6 +36,7 @@ const (
 // faultyStore takes 1 ms per commit, and lets a test replace the answer.
 type faultyStore struct {
 	*kvtest.Store
+	host                                             host.Host
 	commitCount, stampCount, reserveCount, readCount atomic.Int64
 	// interceptCommit is given the number of the attempt, from 1.
 	interceptCommit  func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
@@ -47,6 +48,12 @@ type faultyStore struct {
 	frozenStamp atomic.Pointer[kv.Stamp]
 }
 
+func newFaultyStore(h host.Host) *faultyStore {
+	return &faultyStore{Store: kvtest.NewStore(h), host: h, interceptCommit: func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+		return commit()
+	}}
+}
+
 func (s *faultyStore) GetNewestStamp() kv.Stamp {
 	if frozen := s.frozenStamp.Load(); frozen != nil {
 		return *frozen
@@ -55,9 +62,9 @@ func (s *faultyStore) GetNewestStamp() kv.Stamp {
 }
 
 func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
-	if time.Sleep(time.Millisecond); s.findFailure != nil {
+	if host.Sleep(s.host, time.Millisecond); s.findFailure != nil {
 		if err := s.findFailure(transaction); errors.Is(err, kv.ErrUnavailable) {
-			time.Sleep(timeout)
+			host.Sleep(s.host, timeout)
 			return kv.CommitResult{}, err
 		} else if err != nil {
 			return kv.CommitResult{}, err
@@ -67,7 +74,7 @@ func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration)
 }
 
 func (s *faultyStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
-	go func() { done(s.Commit(transaction, timeout)) }()
+	s.host.Go(func() { done(s.Commit(transaction, timeout)) })
 }
 
 func (s *faultyStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
@@ -138,8 +145,7 @@ func newProgram() functiontest.Program {
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := host.NewSystem()
-		f := &fixture{store: &faultyStore{Store: kvtest.NewStore(h)}}
-		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) { return commit() }
+		f := &fixture{store: newFaultyStore(h)}
 		f.catalog.SetProgram(0, newProgram())
 		c := cache.New(cache.Config{Host: h, Store: f.store})
 		defer c.Close()

@@ -11,22 +11,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/testing/simulation/machine"
 )
 
 // grantReservations makes the store treat all reservations as those of one row, by the rules of a region's leader: they are granted
 // from the oldest, refused after 500 ms, and exclude younger commits until they expire or their transaction commits.
-func (f *fixture) grantReservations() {
+func (s *faultyStore) grantReservations() {
 	var mutex sync.Mutex
-	expiryTimes := map[kv.Priority]time.Time{}
+	expiryTimes := map[kv.Priority]time.Duration{}
 	hasOlder := func(priority kv.Priority) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for other, expiryTime := range expiryTimes {
-			if other.IsOlder(priority) && time.Now().Before(expiryTime) {
+			if other.IsOlder(priority) && s.host.Now() < expiryTime {
 				return true
 			}
 		}
@@ -37,21 +39,21 @@ func (f *fixture) grantReservations() {
 		defer mutex.Unlock()
 		delete(expiryTimes, priority)
 		if duration > 0 {
-			expiryTimes[priority] = time.Now().Add(duration)
+			expiryTimes[priority] = s.host.Now() + duration
 		}
 	}
-	f.store.interceptReserve = func(transaction *kv.Transaction, duration time.Duration) error {
+	s.interceptReserve = func(transaction *kv.Transaction, duration time.Duration) error {
 		const maxWaitTime = 500 * time.Millisecond
 		setDuration(transaction.Priority, min(duration, 1)*maxWaitTime)
-		for startTime := time.Now(); duration > 0 && hasOlder(transaction.Priority); time.Sleep(time.Millisecond / 4) {
-			if time.Since(startTime) >= maxWaitTime {
+		for startTime := s.host.Now(); duration > 0 && hasOlder(transaction.Priority); host.Sleep(s.host, time.Millisecond/4) {
+			if s.host.Now()-startTime >= maxWaitTime {
 				return kv.ErrConflict
 			}
 		}
 		setDuration(transaction.Priority, duration)
 		return nil
 	}
-	f.store.findFailure = func(transaction *kv.Transaction) error {
+	s.findFailure = func(transaction *kv.Transaction) error {
 		if hasOlder(transaction.Priority) {
 			return kv.ErrConflict
 		}
@@ -60,47 +62,57 @@ func (f *fixture) grantReservations() {
 	}
 }
 
-// measureGoodput returns the commits per second of writers of one row, on three servers that share one core.
+// measureGoodput returns the commits per second of writers of one row, on three servers that share one core. It uses the driver of the
+// simulation, since synctest leaves the order of simultaneous tasks to chance, and that order changes the result.
 func measureGoodput(t *testing.T, writerCount int, editRequest func(*Request)) int64 {
 	const warmupTime, measuredSeconds = 10 * time.Second, 10
-	var commitCount atomic.Int64
-	runFixture(t, func(_ *testing.T, f *fixture) {
-		f.grantReservations()
-		core := make(chan struct{}, 1)
-		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
-			call.Arguments = []byte(`"\u0003hot"`)
-			core <- struct{}{}
-			time.Sleep(15 * time.Millisecond)
-			<-core
-		}))
-		h, servers := f.transactor.host, []*Executor{f.Executor}
-		for range 2 {
-			c, pool := cache.New(cache.Config{Host: h, Store: f.store}), batch.NewPool(h, 2, f.store.Flush)
-			defer c.Close()
-			defer pool.Close()
-			servers = append(servers, NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, pool))
+	driver := machine.NewDriver(1)
+	h := driver.NewProcess("servers")
+	var (
+		commitCount  int64
+		coreIdleTime time.Duration
+		catalog      functiontest.Catalog
+		servers      []*Executor
+	)
+	catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+		call.Arguments = []byte(`"\u0003hot"`)
+		coreIdleTime = max(coreIdleTime, h.Now()) + 15*time.Millisecond
+		host.Sleep(h, coreIdleTime-h.Now())
+	}))
+	h.Go(func() {
+		store := newFaultyStore(h)
+		store.grantReservations()
+		for range 3 {
+			transactor := NewTransactor(Config{Host: h, Store: store, Cache: cache.New(cache.Config{Host: h, Store: store})})
+			servers = append(servers, NewExecutor(transactor, &catalog, batch.NewPool(h, 2, store.Flush)))
 		}
-		startTime := time.Now().Add(warmupTime)
-		endTime := startTime.Add(measuredSeconds * time.Second)
-		var writers sync.WaitGroup
+		startTime := h.Now() + warmupTime
+		endTime := startTime + measuredSeconds*time.Second
+		writers := host.NewGroup(h)
 		for index := range writerCount {
 			writers.Go(func() {
-				for flow := (&batch.Flow{}); time.Now().Before(endTime); {
-					request := newRequest("slow", "hot")
+				for flow := (&batch.Flow{}); h.Now() < endTime; {
+					request := newSimulatedRequest(h, "slow", "hot")
 					editRequest(&request)
 					request.Flow = flow
 					if _, err := servers[index%len(servers)].Execute(request, testTimeout); err != nil {
-						time.Sleep(500 * time.Millisecond)
-					} else if now := time.Now(); now.After(startTime) && now.Before(endTime) {
-						commitCount.Add(1)
+						host.Sleep(h, 500*time.Millisecond)
+					} else if now := h.Now(); now > startTime && now < endTime {
+						commitCount++
 					}
 				}
 			})
 		}
-		writers.Wait()
-		time.Sleep(time.Minute) // lets every task end
+		writers.Close()
+		host.Sleep(h, time.Minute) // lets every task end
+		driver.Stop(nil)
 	})
-	return commitCount.Load() / measuredSeconds
+	require.NoError(t, driver.Run(time.Hour))
+	for _, server := range servers {
+		require.Empty(t, server.transactor.queues.owners)
+		require.Empty(t, server.transactor.queues.lastTurns)
+	}
+	return commitCount / measuredSeconds
 }
 
 func setDistinctArguments(request *Request) { request.Arguments = fmt.Appendf(nil, "%q", request.ID) }
@@ -184,7 +196,7 @@ func TestPredictionDelaysNoCallerWithOtherClaims(t *testing.T) {
 func TestSlowTransactionsOfOneRowRunAtMostTwice(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const callCount = 80
-		f.grantReservations()
+		f.store.grantReservations()
 		var runCount atomic.Int64
 		var calls sync.WaitGroup
 		for range callCount {
@@ -207,7 +219,7 @@ func TestSlowTransactionsOfOneRowRunAtMostTwice(t *testing.T) {
 func TestQuickWritersThatLookedSlowFormGroupsAgain(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const writerCount = 16
-		f.grantReservations()
+		f.store.grantReservations()
 		var startedCalls sync.Map
 		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
 			if _, isRetry := startedCalls.LoadOrStore(call.Seed, true); !isRetry {

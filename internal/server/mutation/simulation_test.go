@@ -99,12 +99,17 @@ func (c *simulatedCluster) startStorageNode(address string) {
 	require.NoError(c.t, err)
 }
 
+// newSimulatedRequest takes the id from the clock and the random numbers of h.
+func newSimulatedRequest(h host.Host, name, key string) Request {
+	request := newRequest(name, key)
+	binary.BigEndian.PutUint64(request.ID[:], uint64(h.WallClock().UnixMilli())<<16|0x7000)
+	binary.BigEndian.PutUint64(request.ID[8:], h.Uint64())
+	return request
+}
+
 // incrementCounter returns the new value.
 func (c *simulatedCluster) incrementCounter(serverIndex int) int {
-	request := newRequest("increment", "counter")
-	binary.BigEndian.PutUint64(request.ID[:], uint64(c.host.WallClock().UnixMilli())<<16|0x7000)
-	binary.BigEndian.PutUint64(request.ID[8:], c.host.Uint64())
-	reply, err := c.servers[serverIndex].Execute(request, clusterTimeout)
+	reply, err := c.servers[serverIndex].Execute(newSimulatedRequest(c.host, "increment", "counter"), clusterTimeout)
 	require.NoError(c.t, err)
 	value, err := strconv.Atoi(string(reply.Value))
 	require.NoError(c.t, err)
