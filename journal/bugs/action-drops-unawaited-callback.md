@@ -9,7 +9,7 @@
 - **Rejected, by argument.**
   - Delivering every success lets the loser of `Promise.race([work(), timeout])` run to its end, and delays the answer.
   - Rejecting every later call hides the loss in a callback with a `catch`, and fails an action whose heartbeat happens to be between two calls.
-  - Waiting for timers never ends an action with a heartbeat loop, and the manual has always said that timers stop. So a callback that waits only for a timer is still not resumed.
+  - Waiting for timers never ends an action with a heartbeat loop, and the manual has always said that timers stop. So a callback that waits only for a timer is still not resumed (`TestKnownIssueActionDropsACallbackThatWaitsForATimer`).
 - **Cost.** An ignored async function that loops for ever without a timer now runs until the action's timeout. A test that expected such an action to succeed was replaced by
   `TestEndlessLoopWithoutAwaitEndsAtTheTimeout`, and by the same loop as the loser of a race.
 - **Test.** internal/server/action/detached_test.go.

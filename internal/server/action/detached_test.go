@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/servertest"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // deployHandler starts a server whose action app:run has the handler with that body. Each call of schedule() adds a job.
@@ -79,4 +80,16 @@ func TestEndlessLoopWithoutAwaitEndsAtTheTimeout(t *testing.T) {
 	t.Parallel()
 	f := deployHandler(t, "timeoutMs: 200,", `void (async () => { for (;;) await read(); })();`)
 	f.requireFailure(f.admin, "app:run", nil, errorcode.FunctionTimeout)
+}
+
+// The callback is in the same state as the heartbeat loop of TestActionEndsBeforeCodeThatItAbandons, which must not keep its action running.
+func TestKnownIssueActionDropsACallbackThatWaitsForATimer(t *testing.T) {
+	t.Parallel()
+	f := deployHandler(t, "", `[1, 2, 3].forEach(async () => { await sleep(10); await schedule(); });`)
+	_, err := f.admin.RunAction(t.Context(), "app:run", nil)
+	var violation error
+	if jobCount := len(f.listJobs()); err == nil && jobCount != 3 {
+		violation = fmt.Errorf("the action succeeded, and scheduled %d of 3 jobs", jobCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
