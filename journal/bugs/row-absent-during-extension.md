@@ -8,6 +8,8 @@
   - The row's field decides. An index entry is live if its row is, and has the same stored expiry, since the entries of an expired row stay when its key is used again.
   - An insert reads its key instead of assuming that it is absent, since a commit checks that by the stored expiry. A read with a value in doubt is not patched.
   - The tombstone that a delete wrote for an absent row is gone, and so is the rewrite's skipping of a row whose unique values were taken.
+- **Correction,** after an independent test: A read-ahead ran from one table into the next, and cached the values in doubt there as absent. It now ends with its index
+  (`TestReadAheadFromAnotherKeyHidesNoRowThatAwaitsALongerLifetime`).
 - **Rejected, by argument.**
   - Refusing reads of the table until the rewrite ends is an outage as long as the rewrite.
   - Suspending all expiry of the table shows rows beyond their new lifetime.

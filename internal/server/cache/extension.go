@@ -58,7 +58,7 @@ func (s *Snapshot) findExtendedIndex(key []byte) *schema.Index {
 	return s.schema.FindExtendedIndex(key)
 }
 
-// includeDoubts makes each of ranges return its values in doubt.
+// includeDoubts makes each of ranges, none of which may cross the bound of an index, return its values in doubt.
 func includeDoubts(ranges []kv.ReadRange, findExtendedIndex func(key []byte) *schema.Index) {
 	for position := range ranges {
 		if extended := findExtendedIndex(ranges[position].Span.Start); extended != nil {

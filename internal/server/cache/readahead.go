@@ -39,6 +39,20 @@ func (r *readAhead) choosePairCount(keyCount int) int {
 	return 0
 }
 
+// findReadAheadEnd keeps a read within one index or outside all, since includeDoubts looks only at the start of a range.
+func findReadAheadEnd(key []byte) []byte {
+	if prefix := findIndexPrefix(key); prefix != nil {
+		return kv.GetPrefixEnd(prefix)
+	}
+	switch {
+	case key[0] < kv.TablePrefix:
+		return []byte{kv.TablePrefix}
+	case key[0] == kv.TablePrefix:
+		return kv.GetSuccessor(key)
+	}
+	return kv.MaxKey
+}
+
 // findAhead returns the value of key from a range that starts at or before it, which it reads if
 // that is likely to pay off. It reports false if key is to be read alone.
 func (s *Snapshot) findAhead(key []byte) ([]byte, bool) {
@@ -50,7 +64,7 @@ func (s *Snapshot) findAhead(key []byte) ([]byte, bool) {
 			ahead.keyCount = 0
 			return nil, false
 		}
-		request := kv.ReadRange{Span: cloneSpan(kv.Span{Start: key, End: kv.MaxKey}), Limit: pairCount}
+		request := kv.ReadRange{Span: cloneSpan(kv.Span{Start: key, End: findReadAheadEnd(key)}), Limit: pairCount}
 		if ahead.span, ahead.content = s.fetchRange(request, nil, true, false); ahead.content == nil {
 			return nil, true // the snapshot has failed
 		}

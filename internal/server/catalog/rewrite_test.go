@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -101,6 +102,27 @@ func TestLongerLifetimeAppliesBeforeItsRewrite(t *testing.T) {
 			c.requireCount(7)
 		})
 	}
+}
+
+func TestReadAheadFromAnotherKeyHidesNoRowThatAwaitsALongerLifetime(t *testing.T) {
+	c := startOfferCluster(t, "1h")
+	c.mustPutOffers(0, 1100, 50*time.Minute)
+	c.mustPutOffers(1100, 100, 0)
+	require.NoError(t, c.deployWithHook("3h", func() {
+		c.advanceClock(150 * time.Minute) // only the last rows are live, so no other row ends a read-ahead
+		for _, prefix := range [][]byte{{kv.CatalogPrefix, 0xff}, {kv.TablePrefix, 0}} { // both precede the table
+			c.restartNode()
+			c.WaitForFeed(t)
+			at := c.store.GetNewestStamp()
+			require.NoError(t, c.Cache.View(at, catalogtest.Timeout, func(snapshot function.Snapshot) error {
+				for index := range 20 {
+					_, _ = snapshot.Get(append(prefix, byte(index))) // View returns the error
+				}
+				return nil
+			}))
+			c.requireCount(100)
+		}
+	}))
 }
 
 // protectingStore records the protections that have not been released.
