@@ -133,21 +133,22 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	if now < max(b.lateUntil, b.busyUntil) {
 		sample.LoadDelay = MaxDelay
 	}
-	targets := view.ListTimely()
+	targets, receivers, shedsOverload := view.ListTimely(), view.listReceivers(), b.gradual.shedsOverload(sample, view)
 	if view.showsCommonLateness() {
 		b.impairedUntil = 0 // a server that was late with the others is not slow
 	}
 	if view.showsCommonOverload() {
 		targets = nil
 	}
-	receivers := slices.DeleteFunc(slices.Clone(targets), func(lease Lease) bool { return lease.IsImpaired })
+	if len(targets) == 0 && !shedsOverload {
+		receivers = nil
+	}
 	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, receivers)
-	plan := Plan{Delay: max(delay, min(sample.LoadDelay, 2*maxSpareDelay)), IsAvoided: now < b.impairedUntil || count > fullFactor*mean}
+	plan := Plan{Delay: max(delay, min(sample.LoadDelay, 2*maxSpareDelay)), IsAvoided: now < b.impairedUntil || shedsOverload || count > fullFactor*mean}
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
 	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
-	if delay < LateDelay {
+	if delay < LateDelay || shedsOverload && len(targets) == 0 && !sample.IsInMinority {
 		targets, moveCount = receivers, max(moveCount, b.gradual.countMoves(elapsed, sample, view))
-		plan.IsAvoided = plan.IsAvoided || b.gradual.isOverloadedAlone(sample, view)
 	} else {
 		// A stalled server has asked a quarter of its clients at a delay of 1 s, and all at 1.5 s. A target's backlog shows only
 		// after maxSpareDelay, so a higher rate would overrun it.
@@ -225,7 +226,10 @@ func (b *Balancer) IsImpaired(now time.Duration) bool {
 func (b *Balancer) DescribeServer(now time.Duration) Lease {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return Lease{URL: b.URL, WasLate: now < b.lateUntil, WasOverloaded: now < b.busyUntil, QueueingDelay: new(b.gradual.meanQueueingDelay)}
+	return Lease{
+		URL: b.URL, WasLate: now < b.lateUntil, WasOverloaded: now < b.busyUntil,
+		QueueingDelay: new(b.gradual.meanQueueingDelay), IsDegraded: b.gradual.isDegraded(),
+	}
 }
 
 // ListURLs returns the distinct advertised URLs of leases, in order.

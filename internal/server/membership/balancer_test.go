@@ -226,7 +226,9 @@ func TestOverloadMovesNoClientToTheOneServerWithoutABacklog(t *testing.T) {
 	for _, sample := range []Sample{backlogged, backlogged, {ConnectionCount: 4250}} {
 		other := new(Balancer)
 		lastPlan = other.Plan(duration, sample, &View{})
-		view.Leases = append(view.Leases, other.DescribeServer(duration))
+		lease := other.DescribeServer(duration)
+		lease.ConnectionCount = sample.ConnectionCount
+		view.Leases = append(view.Leases, lease)
 	}
 	_, remainingCount := runBalancer(new(Balancer), duration, view, lastPlan.GetReportedDelay() == 0, func(elapsed time.Duration) Sample {
 		sample := backlogged
@@ -270,4 +272,23 @@ func TestDeparturesCountForMoreWhileSamplesAreMissedButNotAfterOneStall(t *testi
 		b.RecordDeparture(time.Second)
 		require.Equal(t, expectedCount, b.Plan(time.Second+10*SampleInterval, sample, view).MoveCount)
 	}
+}
+
+// Each round of moves waits for the departures of the last, and on a slow link those take long.
+func TestKnownIssueServerOnASlowLinkMovesItsClientsSlowly(t *testing.T) {
+	const clientCount, departureDelay, deadline = 8500, 700 * time.Millisecond, 2 * time.Second
+	b, remainingCount, departureCounts := new(Balancer), clientCount, map[time.Duration]int{}
+	for now := SampleInterval; now <= deadline; now += SampleInterval {
+		for range min(departureCounts[now], remainingCount) {
+			remainingCount--
+			b.RecordDeparture(now)
+		}
+		plan := b.Plan(now, Sample{Delay: now, ConnectionCount: remainingCount}, &View{Leases: []Lease{{}}, ReadTime: now})
+		departureCounts[now+departureDelay] = plan.MoveCount
+	}
+	var violation error
+	if remainingCount > 0 {
+		violation = fmt.Errorf("%d of %d clients remain when pushes are %v late", remainingCount, clientCount, deadline)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -132,6 +132,7 @@ func (c *modelCluster) takeSample(index int, s *modelServer) {
 		return
 	}
 	s.lease = s.DescribeServer(c.now)
+	s.lease.ConnectionCount = len(s.clients)
 	s.lease.Timestamp, s.lease.IsImpaired = kv.Timestamp(c.now.Microseconds()), s.IsImpaired(c.now)
 	s.view = &View{Timestamp: s.lease.Timestamp, ReadTime: c.now}
 	for _, other := range c.servers {
@@ -257,5 +258,30 @@ func TestServerWhoseMutationsWaitShedsOnlyItsExcess(t *testing.T) {
 		c.run(2 * time.Minute)
 		require.LessOrEqual(t, float64(c.moveCount)/(serverCount*clientCount), test.maxMovesPerClient, "%+v", test)
 		require.LessOrEqual(t, c.lateClientSeconds/(serverCount*clientCount), test.maxLateSeconds, "%+v", test)
+	}
+}
+
+func TestStarvedServerIsLateForLessThanTwoSecondsIfTheOthersHaveCapacity(t *testing.T) {
+	for _, sampleInterval := range []time.Duration{2 * SampleInterval, 5 * SampleInterval, 10 * SampleInterval} {
+		c := newModelCluster(1, 4, 2000, 0.5)
+		c.servers[0].sampleInterval = sampleInterval
+		slowDelay, otherDelay := c.throttleServer()
+		require.Less(t, slowDelay, 2*time.Second, "sampleInterval is %v", sampleInterval)
+		require.Less(t, otherDelay, time.Second, "sampleInterval is %v", sampleInterval)
+	}
+}
+
+func TestOverloadedServersFillAZoneThatHasReturnedBeforeAnyFailback(t *testing.T) {
+	const serverCount, zoneSize, clientCount = 12, 4, 100
+	c := newModelCluster(1, serverCount, clientCount, 0.65)
+	c.queuesMutations = true
+	for index, s := range c.servers[:zoneSize] {
+		for movedCount := range clientCount {
+			c.moveClient(s, 0, c.servers[zoneSize+(index*clientCount+movedCount)%(serverCount-zoneSize)])
+		}
+	}
+	c.run(9 * time.Second)
+	for _, s := range c.servers[zoneSize:] {
+		require.Less(t, float64(len(s.clients)), 0.9*s.capacity, "each had 0.975 of its capacity")
 	}
 }

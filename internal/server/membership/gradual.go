@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -15,9 +16,11 @@ const (
 	overloadMoveShare = 0.1
 	// degradedMoveShare of the clients that a server had when it became degraded leave it in a second.
 	degradedMoveShare = 0.05
-	// A server is degraded once its queueing delay has exceeded twice the median of the others plus queueingSlack for degradationTime.
-	// It recovers after as long below half of that bound.
-	queueingSlack, degradationTime = 10 * time.Millisecond, 3 * time.Second
+	// A server is degraded once its queueing delay has exceeded queueingFactor times the median of the others, plus queueingSlack, for
+	// degradationTime. It recovers after as long below half of that bound.
+	queueingFactor, queueingSlack, degradationTime = 3, 10 * time.Millisecond, 3 * time.Second
+	// At most one server in degradedDivisor, or else one, is degraded. The others must carry their clients.
+	degradedDivisor = 10
 )
 
 // gradualShedder moves a few percent of the clients a second off a server that is not late, but serves them worse than most others
@@ -27,7 +30,7 @@ type gradualShedder struct {
 	meanAdmissionDelay, meanQueueingDelay time.Duration
 
 	overloadTime time.Duration // of the first of the current overloaded samples, or 0
-	// slowTime rises above the bound of the queueing delay, and falls below half of it. It is from 0 to twice degradationTime.
+	// slowTime rises while the queueing delay exceeds its bound, and otherwise falls. It is from 0 to twice degradationTime.
 	slowTime      time.Duration
 	degradedCount int     // of connections when the server was last not degraded
 	moveFraction  float64 // that earlier samples have left
@@ -46,30 +49,53 @@ func (s *gradualShedder) recordSample(now, elapsed time.Duration, sample Sample,
 	if !s.isDegraded() {
 		s.degradedCount = sample.ConnectionCount
 	}
-	median, isKnown := view.getMedianQueueingDelay()
-	bound, step := 2*median+queueingSlack, min(elapsed, 2*SampleInterval) // a pause of the process is one sample
-	switch {
-	case !isKnown || s.meanQueueingDelay < bound/2 || s.degradedCount < minSheddingCount:
-		s.slowTime = max(0, s.slowTime-step)
-	case s.meanQueueingDelay > bound:
-		s.slowTime = min(2*degradationTime, s.slowTime+step)
+	step := min(elapsed, 2*SampleInterval) // a pause of the process is one sample
+	if !s.isSlow(view) {
+		step = -step
 	}
+	s.slowTime = min(max(0, s.slowTime+step), 2*degradationTime)
+}
+
+func (s *gradualShedder) isSlow(view *View) bool {
+	median, isKnown := view.getMedianQueueingDelay()
+	bound := queueingFactor*median + queueingSlack
+	if s.isDegraded() { // without its clients it is faster
+		bound /= 2
+	}
+	precedingCount := 0 // of the servers that are degraded first
+	for _, lease := range view.Leases {
+		isSlower := lease.QueueingDelay != nil && *lease.QueueingDelay > s.meanQueueingDelay
+		precedes := isSlower
+		if lease.IsDegraded != s.isDegraded() {
+			precedes = lease.IsDegraded
+		}
+		if precedes && view.getAge(lease) <= leaseDuration {
+			precedingCount++
+		}
+	}
+	return isKnown && s.meanQueueingDelay > bound && s.degradedCount >= minSheddingCount && precedingCount < max(1, (len(view.Leases)+1)/degradedDivisor)
 }
 
 func (s *gradualShedder) isOverloaded() bool { return s.overloadTime != 0 }
 
 func (s *gradualShedder) isDegraded() bool { return s.slowTime >= degradationTime }
 
-// isOverloadedAlone waits until view has leases that were renewed during the overload, and so would show a common one.
-func (s *gradualShedder) isOverloadedAlone(sample Sample, view *View) bool {
-	return s.isOverloaded() && sample.ConnectionCount >= minSheddingCount && view.ReadTime >= s.overloadTime+renewalInterval+LateDelay &&
-		len(view.Leases) > 0 && !view.showsCommonOverload()
+// shedsOverload waits until view has leases that were renewed during the overload. If they show a common one, it needs a server that
+// has half as many clients, as after the return of a zone.
+func (s *gradualShedder) shedsOverload(sample Sample, view *View) bool {
+	if !s.isOverloaded() || sample.ConnectionCount < minSheddingCount || view.ReadTime < s.overloadTime+renewalInterval+LateDelay {
+		return false
+	}
+	isCommon := view.showsCommonOverload()
+	return slices.ContainsFunc(view.listReceivers(), func(lease Lease) bool {
+		return !lease.WasOverloaded && (!isCommon || 2*lease.ConnectionCount < sample.ConnectionCount)
+	})
 }
 
 // countMoves returns how many clients to ask for the time elapsed.
 func (s *gradualShedder) countMoves(elapsed time.Duration, sample Sample, view *View) (count float64) {
 	var countPerSecond float64
-	if s.isOverloadedAlone(sample, view) {
+	if s.shedsOverload(sample, view) {
 		countPerSecond = overloadMoveShare * min(s.meanAdmissionDelay, sample.AdmissionDelay).Seconds() * float64(sample.ConnectionCount)
 	}
 	if s.isDegraded() {

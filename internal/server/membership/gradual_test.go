@@ -18,7 +18,8 @@ func TestServerShedsLoadInProportionOnlyIfItsNewWorkAloneWaits(t *testing.T) {
 		"short wait":      {400 * time.Millisecond, duration, []Lease{{}}, 10},
 		"spare capacity":  {maxSpareDelay, duration, []Lease{{}}, 0},
 		"one stall":       {2 * time.Second, 1500 * time.Millisecond, []Lease{{}}, 0},
-		"common overload": {2 * time.Second, duration, []Lease{{}, {WasLate: true}, {WasOverloaded: true}}, 0},
+		"common overload": {2 * time.Second, duration, []Lease{{ConnectionCount: 50}, {WasLate: true}, {WasOverloaded: true}}, 0},
+		"an idle server":  {2 * time.Second, duration, []Lease{{ConnectionCount: 25}, {WasLate: true}, {WasOverloaded: true}}, 27},
 		"no peer":         {2 * time.Second, duration, nil, 0},
 	} {
 		b, view := new(Balancer), &View{Leases: test.peers, ReadTime: 1}
@@ -47,14 +48,19 @@ func newQueueingView(delayMillis ...time.Duration) *View {
 
 func TestOnlyAServerThatStaysSlowerThanMostOthersShedsAllClients(t *testing.T) {
 	const duration, slowDelay = 25 * time.Second, 30 * time.Millisecond
+	withDegraded := newQueueingView(3, 4, 20)
+	withDegraded.Leases[2].IsDegraded = true
 	for name, test := range map[string]struct {
 		view                       *View
 		slowDuration               time.Duration
 		clientCount, expectedCount int
 	}{
-		"degraded":             {newQueueingView(3, 4, 30), duration, 100, 0},
-		"short delay":          {newQueueingView(3, 4, 30), 2 * time.Second, 100, 100},
-		"most others are slow": {newQueueingView(3, 11, 30), duration, 100, 100},
+		"degraded":             {newQueueingView(3, 4, 20), duration, 100, 0},
+		"another is slower":    {newQueueingView(3, 4, 40), duration, 100, 100},
+		"another is degraded":  {withDegraded, duration, 100, 100},
+		"the second of twenty": {newQueueingView(append(make([]time.Duration, 18), 40)...), duration, 100, 0},
+		"short delay":          {newQueueingView(3, 4, 20), 2 * time.Second, 100, 100},
+		"most others are slow": {newQueueingView(3, 7, 20), duration, 100, 100},
 		"few clients":          {newQueueingView(3), duration, minSheddingCount - 1, minSheddingCount - 1},
 		"old peers":            {&View{Leases: []Lease{{}}, ReadTime: 1}, duration, 100, 100},
 	} {

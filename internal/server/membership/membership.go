@@ -35,6 +35,7 @@ type Lease struct {
 	WasOverloaded bool `json:"overloaded,omitempty"`
 	// QueueingDelay is the moving average of Sample.QueueingDelay. It is nil from a server up to release 7038974d.
 	QueueingDelay *time.Duration `json:"queueingDelayNs,omitempty"`
+	IsDegraded    bool           `json:"degraded,omitempty"` // see gradualShedder
 	// IsImpaired means that it takes only the clients of a late server, since it has lately been late or degraded itself.
 	IsImpaired bool `json:"impaired,omitempty"`
 }
@@ -68,6 +69,11 @@ func (v *View) showsCommonLateness() bool {
 func (v *View) showsCommonOverload() bool {
 	isBehind := func(lease Lease) bool { return lease.WasOverloaded || v.isLate(lease) }
 	return 2*len(slices.DeleteFunc(slices.Clone(v.Leases), isBehind)) < len(v.Leases)
+}
+
+// listReceivers returns the servers that take the clients of one that is not late.
+func (v *View) listReceivers() []Lease {
+	return slices.DeleteFunc(v.ListTimely(), func(lease Lease) bool { return lease.IsImpaired })
 }
 
 // getMedianQueueingDelay returns the upper median of the servers that could take clients, or false if none reports that delay.
