@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,14 +91,6 @@ func (r *dialRace) isExhausted(dialCount int) bool {
 	return r.isUnhedged && dialCount > 0 || candidateCount > 1 && dialCount >= max(candidateCount, quickStepCount)
 }
 
-// measureOwnDelay returns how long a dial now waits for the processors of this process: at its start, after its connect, and after
-// each of its two reads. A further dial would only add to that wait.
-func measureOwnDelay() time.Duration {
-	startTime := time.Now()
-	runtime.Gosched()
-	return 4 * time.Since(startTime)
-}
-
 // startTimer is time.After for a delay that may have passed. Package synctest runs a due timer on its caller, and two of those at once
 // crash the race detector of Go 1.26.
 func startTimer(delay time.Duration) <-chan time.Time {
@@ -162,7 +153,7 @@ func (c *Client) runRace(ctx context.Context, race dialRace) (winner *dialedSock
 		case <-nextStep:
 			isExtended = !isExtended
 			if isExtended {
-				nextStep = startTimer(measureOwnDelay())
+				nextStep = startTimer(min(measureOwnDelay(), c.options.MaxStaleness/2))
 				continue
 			}
 			winner, fallback = fallback, nil
