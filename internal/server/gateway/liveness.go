@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// checksPerTick sets the precision of heartbeats. One that is sent early is often an extra write.
-	checksPerTick = 2
+	// checksPerTick sets the precision of heartbeats. One that is sent early is often an extra write, and those of one check are a burst
+	// of packets, behind which the server's other packets wait.
+	checksPerTick = 8
+	// sweepsPerTick is the rate of the work of monitorLiveness that is not spread over the checks.
+	sweepsPerTick = 2
 	// maxUncheckedTicks bounds the time between two checks of a connection, whatever the heartbeat interval.
 	maxUncheckedTicks = 10
 	// drainTicks is how long a connection stays open after a refusing server has sent its drain line.
@@ -112,6 +115,7 @@ func (g *Gateway) monitorLiveness() {
 	// The wheel holds each open connection once, at the index of the period in which it is due.
 	var wheel [maxUncheckedTicks*checksPerTick + 1][]*connection
 	var due []*connection
+	var sweepTime time.Duration
 	for startTime, position := g.getTime(), 0; ; {
 		select {
 		case <-ticker.C:
@@ -134,15 +138,22 @@ func (g *Gateway) monitorLiveness() {
 			}
 		}
 		clear(due)
-		g.lowPriorityFlushes.expediteLateFlushes(now)
-		g.heartbeatFlushes.expediteLateFlushes(now)
-		g.closeRetainedSockets()
-		if g.isEvicting() {
-			g.evictConnections(now)
+		if now+period/2 >= sweepTime {
+			sweepTime = now + g.timeouts.Tick/sweepsPerTick
+			g.sweepConnections(now)
 		}
-		if g.isRefusing.Load() || g.isIsolated.Load() {
-			g.endEventStreams(g.CountConnections())
-		}
+	}
+}
+
+func (g *Gateway) sweepConnections(now time.Duration) {
+	g.lowPriorityFlushes.expediteLateFlushes(now)
+	g.heartbeatFlushes.expediteLateFlushes(now)
+	g.closeRetainedSockets()
+	if g.isEvicting() {
+		g.evictConnections(now)
+	}
+	if g.isRefusing.Load() || g.isIsolated.Load() {
+		g.endEventStreams(g.CountConnections())
 	}
 }
 
@@ -213,7 +224,7 @@ func (c *connection) checkLiveness(now, period time.Duration, wallClock time.Tim
 	switch {
 	case isRefusing || !isOpen || hasExpiredAt(c.principal, wallClock):
 		c.flushAndUnlock()
-	case isHeartbeatDue || isPingDue || urls != nil:
+	case isHeartbeatDue || isPingDue && interval > maxSilence/4 || urls != nil: // otherwise the ping shares the next write
 		c.queueHeartbeatAndUnlock()
 	default:
 		c.mutex.Unlock()
