@@ -109,7 +109,7 @@ func TestReadAheadFromAnotherKeyHidesNoRowThatAwaitsALongerLifetime(t *testing.T
 	c.mustPutOffers(0, 1100, 50*time.Minute)
 	c.mustPutOffers(1100, 100, 0)
 	require.NoError(t, c.deployWithHook("3h", func() {
-		c.advanceClock(150 * time.Minute) // only the last rows are live, so no other row ends a read-ahead
+		c.advanceClock(150 * time.Minute)                                                // only the last rows are live, so no other row ends a read-ahead
 		for _, prefix := range [][]byte{{kv.CatalogPrefix, 0xff}, {kv.TablePrefix, 0}} { // both precede the table
 			c.restartNode()
 			c.WaitForFeed(t)
