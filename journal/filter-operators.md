@@ -10,12 +10,14 @@ No probe can do better: that line makes the same calls as `a || b`.
 
 The two differ in the code. The valid test has an operand that may be something else, such as `undefined`; the mistake has one that can only be an expression, so its outcome is fixed.
 
-1. The compiler builds a data flow graph of the module: variables, branches, calls of known functions, and `map` and `reduce`. Properties and parameters count as unknown.
-2. It adds a check before each operator whose operand can only come from a method with the name of a builder's, before each comparison whose operand may, and where such a result is dropped.
+1. The compiler builds a data flow graph of the module: variables, branches, calls of known functions, and `map`, `push` and `reduce`. Properties and parameters count as unknown.
+2. It adds a check before each operator whose operand can only come from a method with the name of a builder's, and before each comparison whose operand may.
 3. The check ignores objects of other classes, such as a decimal with `eq`. For a condition or a range it fails the run. For a field it records what JavaScript has assumed, such as "not null",
-   and the run fails at the first row that refutes it. So a program whose answer is right keeps running, and no value is sampled.
+   and the run fails at the first row that refutes it. So a program whose answer is right keeps running, and any row counts.
 
-One probe stays, for an expression that decides the result without being part of it, as in `by.a && by.b`. It runs only if an expression is unused.
+The checks at run time stay for what is built but unused, which needs no analysis: an expression that decides the result, as in `by.a && by.b` or `list.includes(q.field(...))`, and a dropped condition of a range.
+The first version replaced the last two by the analysis too. An independent test found nine mistakes that then selected wrong rows again, such as `entries.map(([k, v]) => q.eq(k, v)); return q`, and three valid
+filters that were refused, since `push` was not followed and `&&` counted as `||` does.
 
 `q.eq(name, value)` without `q.field` is refused if the name is a literal. It is also refused unless the value is a string literal, if the name is interned, as the keys of `Object.entries` are and data is not,
 or if the filter has no field.
@@ -43,9 +45,9 @@ On one core of a shared machine, three alternating runs:
 These have a valid twin even in the code, so any rule is wrong for one of the two.
 
 - **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`), as in 7038974d. The probes refused the first, and the second in a filter without a field, together with their twins.
-  - `by.a || by.b` and `either(a, b)`, like `byName[view] || byName.open`.
+  - `by.a || by.b`, `either(a, b)`, `(hasA && a) || (hasB && b)`, and `||` after a method that the graph does not follow, like `byName[view] || byName.open`.
   - `q.eq(name, "north")` with a computed name, like `q.eq(user.role, "admin")`.
   - `q.eq(args.name, args.value)` beside another field, like a comparison of two arguments.
-- **Refused although valid** (`TestKnownIssueRedundantDefaultOfAConditionIsRefused`): `||` or `&&` on what can only be a condition or a boolean literal, as in `alwaysBuilds(q) || true`, like `isNorth(q) || isCheap(q)`.
+- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): a narrower range that is built but not chosen, like a dropped one; and `||` on what can only be a condition or a boolean literal, as in `alwaysBuilds(q) || true`, like `isNorth(q) || isCheap(q)`.
 
 One case of `TestQueryThatWouldIgnoreAConditionFailsTheRun` compared a computed name with a literal. That is the second form above, so its value is now computed too.

@@ -29,6 +29,7 @@ func TestActionCompletesAsyncFunctionsThatItDoesNotAwait(t *testing.T) {
 		"call":       `[1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
 		"fetch":      `[1, 2, 3].forEach(async () => { await (await fetch(url + "/echo")).text(); await schedule(); });`,
 		"caught":     `[1, 2, 3].forEach(async () => { try { await read(); await schedule(); } catch {} });`,
+		"catch":      `[1, 2, 3].forEach(() => (async () => { await read(); await schedule(); })().catch(console.error));`,
 		"nested":     `void (async () => { await read(); [1, 2, 3].map(async () => { await read(); await schedule(); }); })();`,
 		"large heap": `globalThis.buffer = new Uint8Array(40 << 20); [1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
 		"timeout":    `[1, 2, 3].forEach(async () => { await fetch(url + "/hang", { signal: AbortSignal.timeout(1) }).catch(schedule); });`,
@@ -50,6 +51,7 @@ func TestActionEndsBeforeCodeThatItAbandons(t *testing.T) {
 		hasWarning bool
 	}{
 		"loser of a race":    {`await Promise.race([(async () => { for (;;) { await read(); await schedule(); } })(), 0]);`, true},
+		"loser with a catch": {`await Promise.race([(async () => { for (;;) await read(); })().catch(() => {}), 0]);`, true},
 		"loser that retries": {`await Promise.race([(async () => { await read(); for (;;) await schedule().catch(() => {}); })(), 0]);`, true},
 		"loser that fetches": {`await Promise.race([(async () => { await fetch(url + "/hang"); await schedule(); })(), 0]);`, true},
 		"loop with a timer":  {`void (async () => { for (;;) { await read(); await sleep(1e6); await schedule(); } })();`, true},
@@ -82,14 +84,19 @@ func TestEndlessLoopWithoutAwaitEndsAtTheTimeout(t *testing.T) {
 	f.requireFailure(f.admin, "app:run", nil, errorcode.FunctionTimeout)
 }
 
-// The callback is in the same state as the heartbeat loop of TestActionEndsBeforeCodeThatItAbandons, which must not keep its action running.
-func TestKnownIssueActionDropsACallbackThatWaitsForATimer(t *testing.T) {
+// The callbacks are in the states of the loop with a timer and of the losers in TestActionEndsBeforeCodeThatItAbandons.
+func TestKnownIssueActionDropsACallbackThatLooksAbandoned(t *testing.T) {
 	t.Parallel()
-	f := deployHandler(t, "", `[1, 2, 3].forEach(async () => { await sleep(10); await schedule(); });`)
-	_, err := f.admin.RunAction(t.Context(), "app:run", nil)
-	var violation error
-	if jobCount := len(f.listJobs()); err == nil && jobCount != 3 {
-		violation = fmt.Errorf("the action succeeded, and scheduled %d of 3 jobs", jobCount)
+	for _, body := range []string{
+		`[1, 2, 3].forEach(async () => { await sleep(10); await schedule(); });`,
+		`Promise.allSettled([1, 2, 3].map(async () => { await read(); await schedule(); }));`,
+	} {
+		f := deployHandler(t, "", body)
+		_, err := f.admin.RunAction(t.Context(), "app:run", nil)
+		var violation error
+		if jobCount := len(f.listJobs()); err == nil && jobCount != 3 {
+			violation = fmt.Errorf("the action succeeded, and scheduled %d of 3 jobs", jobCount)
+		}
+		knownissue.ExpectFailure(t, violation)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -74,6 +74,12 @@ func TestOperatorThatWouldMisreadAnExpressionFailsTheRun(t *testing.T) {
 		{`filter((q) => q.and(isCheap(q), ...Object.entries({ [name]: value }).map(([path, value]) => q.eq(path, value))))`, pathRefusal},
 		{`filter((q) => q.and(isCheap(q), ...["truck"].map((path) => q.neq(path, undefined))))`, pathRefusal},
 		{`filter((q) => q.eq(name, value))`, pathRefusal},
+		{`filter((q) => q.and(isNorth(q), ["t1"].includes(q.field("truck"))))`, fieldRefusal},
+		{`filter((q) => q.and(isNorth(q), typeof q.field("truck") === "string"))`, fieldRefusal},
+		{`filter((q) => { let all = true; for (const rate of [1, 2]) all &&= q.neq(q.field("rate"), rate); return all })`, conditionRefusal},
+		{`filter((q) => { const list = []; list.push(isNorth(q), isCheap(q)); return list.reduce((any, next) => any || next) })`, conditionRefusal},
+		{`withIndex("by_depot", (q) => { Object.entries({ depot: "north" }).map(([path, value]) => q.eq(path, value)); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { const b = q.eq("depot", "north"); let r = b.gt("rate", 1); if (yes) r = b.lt("rate", 5); return r })`, "drops a condition"},
 		{`withIndex("by_depot", (q) => q.eq("depot", "south") || q.eq("depot", "north"))`, "cannot join ranges"},
 		{`withIndex("by_depot", (q) => { const inDepot = (depot) => q.eq("depot", depot); return inDepot("south") || inDepot("north") })`, "cannot join ranges"},
 		{`withIndex("by_depot", (q) => { const narrow = (range) => range.eq("depot", "north"); narrow(q); return q })`, "drops a condition"},
@@ -103,12 +109,15 @@ func TestPredicateMayTestWhetherItHasAnExpression(t *testing.T) {
 		{`filter((q) => { const list = [], add = (condition) => condition && list.push(condition); add(isNorth(q)); return q.and(...list) })`, `"ab"`},
 		{`filter((q) => { const first = chooseCondition(q, yes); return first ? q.and(first, isCheap(q)) : isCheap(q) })`, `"a"`},
 		{`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`, `"ac"`},
+		{`filter((q) => { const first = isNorth(q); return first && no ? q.and(first, isCheap(q)) : first })`, `"ab"`},
+		{`filter((q) => { const list = [isNorth(q)]; list.push(no && isCheap(q)); return list.reduce((a, b) => (a && b ? q.and(a, b) : a)) })`, `"ab"`},
+		{`filter((q) => { const list = [isNorth(q)]; list.push(yes ? isCheap(q) : null); return list.reduce((a, b) => (b && q.and(a, b)) || a) })`, `"a"`},
+		{`filter((q) => { const by = { rate: q.field("rate"), truck: q.field("truck") }; return q.lt(by.rate, 2) })`, `"ac"`},
 		{`filter((q) => q.neq(name, "selected"))`, `"abc"`},
 		{`filter((q) => q.neq(["depot"][0], "selected"))`, `"abc"`},
 		{`filter((q) => q.or(q.eq(name, value), isCheap(q)))`, `"ac"`},
 		{`filter((row) => ((number) => number.gt(1) || number.eq(0))({ gt: (bound) => row.rate > bound && {}, eq: () => false }))`, `"b"`},
 		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, `"c"`},
-		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), cheap = north.lt("rate", 2); return no ? cheap : north })`, `"ab"`},
 		{`withIndex("by_depot", (q) => { ["south"].forEach((depot) => (q = q.eq("depot", depot))); return q })`, `"c"`},
 		{`withIndex("by_depot", (q) => { const narrow = (depot) => (q = q.eq("depot", depot)); narrow("south"); return q })`, `"c"`},
 	})
@@ -126,6 +135,7 @@ func TestComparisonInAHelperFailsAtAnyRow(t *testing.T) {
 // Each differs only in its intent from a predicate of TestPredicateMayTestWhetherItHasAnExpression.
 func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 	for selection, expected := range map[string]string{
+		`filter((q) => (yes && isNorth(q)) || (yes && isCheap(q)))`:                                 `"abc"`,
 		`filter((q) => q.eq(name, "north"))`:                                                        `"ab"`,
 		`filter((q) => q.and(q.eq(name, value), isCheap(q)))`:                                       `"a"`,
 		`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a || by.b })`:       `"abc"`,
@@ -140,9 +150,10 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 }
 
 // Each differs only in its intent from a mistake of TestOperatorThatWouldMisreadAnExpressionFailsTheRun.
-func TestKnownIssueRedundantDefaultOfAConditionIsRefused(t *testing.T) {
+func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
 	for _, result := range selectRows(t,
 		`filter((q) => chooseCondition(q, yes) || true)`,
+		`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), cheap = north.lt("rate", 2); return no ? cheap : north })`,
 		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`,
 	) {
 		var violation error

@@ -6,7 +6,7 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
-// A call of an async function is detached while it has not returned, and nothing has awaited its promise or added a reaction to it.
+// A call of an async function is detached while it has not returned, and nothing waits for its result. A catch whose own promise is ignored does not count.
 
 // TrackDetachedCalls must precede the calls that HasDetachedCall reports.
 func (vm *VM) TrackDetachedCalls() { vm.tracksDetachedCalls = true }
@@ -32,12 +32,31 @@ func (vm *VM) recordAsyncCall(function engine.TJSValue, promise Value) {
 // pruneAsyncCalls releases the promises of the calls that are not detached.
 func (vm *VM) pruneAsyncCalls() {
 	vm.asyncCalls = slices.DeleteFunc(vm.asyncCalls, func(promise Value) bool {
-		if promise.IsPending() && getPromiseState(promise).Fis_handled == 0 {
+		if isIgnored(promise) {
 			return false
 		}
 		vm.Release(promise)
 		return true
 	})
+}
+
+// isIgnored reports whether promise is pending, and its fulfillment would only be passed on to promises that are ignored too.
+func isIgnored(promise Value) bool {
+	if !promise.IsPending() {
+		return false
+	}
+	reactions := &getPromiseState(promise).Fpromise_reactions[0]
+	for link := reactions.Fnext; link != getAddress(reactions); link = at[engine.Tlist_head](link).Fnext {
+		reaction := at[engine.TJSPromiseReactionData](link)
+		resolve := fromEngine(reaction.Fresolving_funcs[0])
+		if reaction.Fhandler.Ftag != engine.EJS_TAG_UNDEFINED || !resolve.hasClass(engine.EJS_CLASS_PROMISE_RESOLVE_FUNCTION) {
+			return false
+		}
+		if !isIgnored(fromEngine(at[engine.TJSPromiseFunctionData](at[engine.TJSObject](resolve.getAddress()).Fu.Fopaque).Fpromise)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (vm *VM) hasDebugInformation(function engine.TJSValue) bool {

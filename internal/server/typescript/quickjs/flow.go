@@ -31,8 +31,6 @@ type flowNode struct {
 	arguments []*flowNode
 	sources   []*flowNode
 	function  *flowFunction // of a functionNode
-	// isRetained means that an instruction stores the value or passes it on, other than by returning it.
-	isRetained bool
 
 	origins origins // see operands.go
 	targets []*flowNode
@@ -41,11 +39,10 @@ type flowNode struct {
 type flowFunction struct {
 	literal, results *flowNode
 	parameters       []*flowNode
-	// isReducer and ignoresResults are set for a callback of reduce and of forEach.
-	isReducer, ignoresResults bool
+	isReducer        bool // the function is a literal callback of reduce
 }
 
-// operandSite is an instruction that tests, compares or drops its operands, of which left may be nil.
+// operandSite is an instruction that tests or compares its operands, of which left may be nil.
 type operandSite struct {
 	definition  *engine.TJSFunctionDef
 	index       int
@@ -157,18 +154,16 @@ func (t *flowTracer) pop() *flowNode {
 	return top
 }
 
-// popRetained returns the top count values in the order in which they were pushed.
-func (t *flowTracer) popRetained(count int) []*flowNode {
+// popValues returns the top count values in the order in which they were pushed.
+func (t *flowTracer) popValues(count int) []*flowNode {
 	nodes := make([]*flowNode, count)
 	for index := range slices.Backward(nodes) {
 		nodes[index] = t.pop()
-		nodes[index].isRetained = true
 	}
 	return nodes
 }
 
 func (t *flowTracer) assign(variable *flowNode, source *flowNode) {
-	source.isRetained = true
 	if variable.nodeType == unionNode || variable.nodeType == parameterNode {
 		variable.sources = append(variable.sources, source)
 	}
@@ -255,12 +250,8 @@ func (t *flowTracer) traceInstructions() {
 // traceSite reports whether the instruction of site is an operandSite, and then applies it.
 func (t *flowTracer) traceSite(site operandSite) bool {
 	switch site.opcode {
-	case engine.EOP_if_false, engine.EOP_if_true, engine.EOP_drop:
+	case engine.EOP_if_false, engine.EOP_if_true:
 		site.right = t.pop()
-	case engine.EOP_return:
-		site.right = t.pop()
-		results := t.functions[t.definition].results
-		results.sources = append(results.sources, site.right)
 	case engine.EOP_lnot, engine.EOP_is_undefined_or_null:
 		site.right = t.pop()
 		t.push(t.unknown)
@@ -305,7 +296,6 @@ func (t *flowTracer) traceValue(current instruction) {
 		t.assign(function.parameters[getCount()], t.pop())
 	case engine.EOP_get_field, engine.EOP_get_field2:
 		subject, member := t.pop(), t.unknown
-		subject.isRetained = true
 		if opcode == engine.EOP_get_field2 {
 			t.push(subject)
 		}
@@ -314,19 +304,21 @@ func (t *flowTracer) traceValue(current instruction) {
 		}
 		t.push(member)
 	case engine.EOP_call, engine.EOP_call_method:
-		arguments := t.popRetained(getCount())
+		arguments := t.popValues(getCount())
 		callee := t.pop()
 		if opcode == engine.EOP_call_method {
 			t.pop()
 		}
 		t.push(t.addNode(flowNode{nodeType: callNode, subject: callee, arguments: arguments}))
 	case engine.EOP_apply: // a call with a spread argument
-		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popRetained(3)[0]}))
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popValues(3)[0]}))
 	case engine.EOP_perm3: // precedes the apply of a method
-		operands := t.popRetained(3)
+		operands := t.popValues(3)
 		t.push(operands[1], operands[0], operands[2])
 	case engine.EOP_array_from:
-		t.push(t.addNode(flowNode{nodeType: listNode, sources: t.popRetained(getCount())}))
+		t.push(t.addNode(flowNode{nodeType: listNode, sources: t.popValues(getCount())}))
+	case engine.EOP_return:
+		t.assign(function.results, t.pop())
 	case engine.EOP_return_undef, engine.EOP_return_async, engine.EOP_initial_yield:
 		t.assign(function.results, t.unknown)
 	case engine.EOP_nip_catch: // removes any number of values below the top
@@ -337,7 +329,7 @@ func (t *flowTracer) traceValue(current instruction) {
 			popCount += getCount()
 		}
 		for range popCount {
-			t.pop().isRetained = true
+			t.pop()
 		}
 		for range opcodeTable[opcode].Fn_push {
 			t.push(t.unknown)

@@ -16,9 +16,9 @@ type OperandUse uint32
 
 // The uses. The first four have an operand that can be nothing else.
 const (
-	// UseInJoin is the left operand of && or ||. It may also be a boolean literal.
-	UseInJoin OperandUse = iota
-	// UseInTest is the condition of if, ?: or a loop, or the operand of !.
+	// UseInOr is the left operand of ||. It may also be a boolean literal.
+	UseInOr OperandUse = iota
+	// UseInTest is the condition of if, ?: or a loop, the left operand of &&, or the operand of !.
 	UseInTest
 	// UseInDefault is the left operand of ?? or ?.
 	UseInDefault
@@ -26,8 +26,6 @@ const (
 	UseInComparison
 	// UseInOpenComparison is UseInComparison for an operand that may also be something else.
 	UseInOpenComparison
-	// UseAsStatement is a result that nothing stores or passes on.
-	UseAsStatement
 )
 
 // OperandCheck gets an object, and for a comparison the other operand. Its error is that of a HostFunction.
@@ -62,8 +60,8 @@ const (
 // operandAnalysis computes the origins of the nodes of a graph.
 type operandAnalysis struct {
 	*flowGraph
-	builderMethods                               map[engine.TJSAtom]bool
-	mapName, reduceName, forEachName, namingName engine.TJSAtom
+	builderMethods                            map[engine.TJSAtom]bool
+	mapName, reduceName, pushName, namingName engine.TJSAtom
 }
 
 // findOperandUses returns the instructions that need a call of the OperandCheck, by function and index.
@@ -72,9 +70,9 @@ func (vm *VM) findOperandUses(root *engine.TJSFunctionDef) map[*engine.TJSFuncti
 		return nil
 	}
 	getAtom := func(name string) engine.TJSAtom { return engine.TJSAtom(vm.NewAtom(name)) }
-	a := operandAnalysis{nil, vm.builderMethods, getAtom("map"), getAtom("reduce"), getAtom("forEach"), getAtom("__name")}
+	a := operandAnalysis{nil, vm.builderMethods, getAtom("map"), getAtom("reduce"), getAtom("push"), getAtom("__name")}
 	a.flowGraph = newFlowGraph(root, func(name engine.TJSAtom) bool {
-		return a.builderMethods[name] || name == a.mapName || name == a.reduceName || name == a.forEachName
+		return a.builderMethods[name] || name == a.mapName || name == a.reduceName || name == a.pushName
 	})
 	a.computeOrigins()
 	uses := map[*engine.TJSFunctionDef]map[int]OperandUse{}
@@ -110,28 +108,20 @@ func (a *operandAnalysis) resolveNode(node *flowNode) *flowNode {
 	return a.unknown
 }
 
-// hasSource reports whether isMatch accepts node, or a node that it stands for. isMatch returns the nodes to try next.
-func hasSource(node *flowNode, isMatch func(*flowNode) (bool, []*flowNode)) bool {
-	isVisited := map[*flowNode]bool{node: true}
-	for pending := []*flowNode{node}; len(pending) > 0; pending = pending[1:] {
-		matches, sources := isMatch(pending[0])
-		if matches {
+// mayBeBuilder reports whether receiver may be a parameter or the result of a call.
+func mayBeBuilder(receiver *flowNode) bool {
+	isVisited := map[*flowNode]bool{receiver: true}
+	for pending := []*flowNode{receiver}; len(pending) > 0; pending = pending[1:] {
+		if pending[0].nodeType == parameterNode || pending[0].nodeType == callNode {
 			return true
 		}
-		for _, source := range sources {
+		for _, source := range pending[0].sources {
 			if !isVisited[source] {
 				isVisited[source], pending = true, append(pending, source)
 			}
 		}
 	}
 	return false
-}
-
-func (a *operandAnalysis) isBuilderCall(call *flowNode) bool {
-	callee := a.resolveNode(call.subject)
-	return callee.nodeType == memberNode && a.builderMethods[callee.name] && hasSource(callee.subject, func(receiver *flowNode) (bool, []*flowNode) {
-		return receiver.nodeType == parameterNode || receiver.nodeType == callNode, receiver.sources
-	})
 }
 
 // connectCall adds the origins and the sources that call gives to itself and to the parameters of a function.
@@ -142,7 +132,7 @@ func (a *operandAnalysis) connectCall(call *flowNode) {
 		callback = a.resolveNode(call.arguments[0]).function
 	}
 	switch {
-	case a.isBuilderCall(call):
+	case callee.nodeType == memberNode && a.builderMethods[callee.name] && mayBeBuilder(callee.subject):
 		call.origins = builderOrigin
 	case callee.function != nil:
 		call.origins, call.sources = defensiveOrigin, []*flowNode{callee.function.results}
@@ -159,8 +149,8 @@ func (a *operandAnalysis) connectCall(call *flowNode) {
 		element.sources = append(element.sources, callee.subject)
 	default:
 		call.origins = otherOrigin
-		if callee.name == a.forEachName && callback != nil && call.arguments[0].function != nil {
-			callback.ignoresResults = true
+		if callee.nodeType == memberNode && callee.name == a.pushName && callee.subject.nodeType == unionNode {
+			callee.subject.sources = append(callee.subject.sources, call.arguments...)
 		}
 	}
 }
@@ -203,16 +193,6 @@ func (a *operandAnalysis) computeOrigins() {
 	}
 }
 
-// isUnusedResult reports whether node may be the result of a builder method that nothing has stored or passed on.
-func (a *operandAnalysis) isUnusedResult(node *flowNode) bool {
-	return hasSource(node, func(source *flowNode) (bool, []*flowNode) {
-		if source.isRetained || source.origins&builderOrigin == 0 {
-			return false, nil
-		}
-		return source.nodeType == callNode && source.sources == nil, source.sources
-	})
-}
-
 func (a *operandAnalysis) classifySite(site operandSite) (_ OperandUse, needsCheck bool) {
 	operand := site.right.origins
 	if site.left != nil && (site.left.origins == builderOrigin || operand&builderOrigin == 0) {
@@ -226,12 +206,10 @@ func (a *operandAnalysis) classifySite(site operandSite) (_ OperandUse, needsChe
 		return UseInComparison, true
 	case site.left != nil:
 		return UseInOpenComparison, true
-	case site.opcode == engine.EOP_drop || site.opcode == engine.EOP_return:
-		return UseAsStatement, (site.opcode == engine.EOP_drop || a.functions[site.definition].ignoresResults) && a.isUnusedResult(site.right)
 	case site.opcode == engine.EOP_is_undefined_or_null:
 		return UseInDefault, isOnlyBuilt
-	case site.followsDup:
-		return UseInJoin, isOnlyBuilt
+	case site.followsDup && site.opcode == engine.EOP_if_true:
+		return UseInOr, isOnlyBuilt
 	}
 	return UseInTest, operand == builderOrigin
 }

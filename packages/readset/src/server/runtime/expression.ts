@@ -6,7 +6,7 @@ import {
   refuseTestedCondition,
   USE_IN_COMPARISON,
   USE_IN_DEFAULT,
-  USE_IN_JOIN,
+  USE_IN_OR,
   USE_IN_OPEN_COMPARISON,
   USE_IN_TEST,
 } from "./operands.js";
@@ -27,14 +27,14 @@ export class RowExpression<T> implements Expression<T> {
 
   /** `expressionIndex` counts the earlier expressions of its build. */
   constructor(
-    readonly evaluate: (row: any) => T,
+    readonly evaluate: (row: any, acceptsArray?: boolean) => T,
     readonly expressionIndex: number,
     readonly isField: boolean,
   ) {}
 
   /** JavaScript takes an expression as true, as present, and as unequal to `other`. */
   checkUse(use: number, other: unknown): void {
-    const isTest = use === USE_IN_JOIN || use === USE_IN_TEST;
+    const isTest = use === USE_IN_OR || use === USE_IN_TEST;
     if (!this.isField) {
       if (isTest || (use === USE_IN_COMPARISON && typeof other === "boolean")) refuseTestedCondition();
     } else if (isTest) {
@@ -78,10 +78,11 @@ function compare(left: any, right: any): number {
   return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
-/** Returns undefined if a field on the way is absent, or is not an object. */
-function readPath(row: unknown, names: string[]): any {
+/** Returns undefined if a field on the way is absent, or is not an object. With `acceptsArray` it returns an array on the way. */
+function readPath(row: unknown, names: string[], acceptsArray = false): any {
   let value: any = row;
   for (const name of names) {
+    if (Array.isArray(value) && acceptsArray) return value;
     if (Array.isArray(value)) refuse(`field("${names.join(".")}") leads into an array; use filter((row) => ...)`);
     if (typeof value !== "object" || value === null || !Object.hasOwn(value, name)) return undefined;
     value = value[name];
@@ -103,10 +104,10 @@ export class ExpressionBuild {
   /** The name of a comparison whose first constant may be meant as the path of a field. */
   doubtfulComparison: string | undefined;
 
-  /** With `original`, the build is a probe: the predicate gets false for each expression that `original` has not used. */
+  /** With `replace`, the build is a probe: the predicate gets the result of `replace` for each expression. */
   constructor(
     readonly paths: FieldPaths,
-    readonly original?: ExpressionBuild,
+    readonly replace?: (expression: RowExpression<unknown>) => unknown,
   ) {}
 
   /** Returns undefined if `predicate` throws. */
@@ -132,15 +133,15 @@ export class ExpressionBuild {
     if (operand instanceof RowExpression) operand.isUsed = true;
   }
 
-  private addExpression(evaluateRow: (row: any) => unknown, isField = false): any {
+  private addExpression(evaluateRow: RowExpression<unknown>["evaluate"], isField = false): any {
     const expression = new RowExpression(evaluateRow, this.expressions.length, isField);
     this.expressions.push(expression);
-    return !this.original || this.original.expressions[expression.expressionIndex]?.isUsed ? expression : false;
+    return this.replace ? this.replace(expression) : expression;
   }
 
   private addOperands(name: string, operands: unknown[]): void {
     for (const operand of operands) {
-      if (!this.original && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
+      if (!this.replace && !(operand instanceof RowExpression) && typeof operand !== "boolean") {
         refuse(`filter: an operand of ${name}() must be a condition or a boolean; spread an array, as in or(...list)`);
       }
       this.recordOperand(operand);
@@ -152,7 +153,7 @@ export class ExpressionBuild {
       refuseExtraArguments(name, extra);
       this.recordOperand(left);
       this.recordOperand(right);
-      if (!this.original && typeof left === "string" && !(right instanceof RowExpression)) {
+      if (!this.replace && typeof left === "string" && !(right instanceof RowExpression)) {
         const meaning = this.paths.classifyConstant(left);
         if (meaning === "path") refusePathComparison(name);
         if (meaning === "doubtful") this.doubtfulComparison ??= name;
@@ -165,9 +166,9 @@ export class ExpressionBuild {
     return {
       field: (path, ...extra: []) => {
         refuseExtraArguments("field", extra);
-        if (!this.original) this.paths.checkPath(path);
+        if (!this.replace) this.paths.checkPath(path);
         const names = path.split(".");
-        return this.addExpression((row) => readPath(row, names), true);
+        return this.addExpression((row, acceptsArray) => readPath(row, names, acceptsArray), true);
       },
       eq: this.createComparison("eq", (order) => order === 0),
       neq: this.createComparison("neq", (order) => order !== 0),

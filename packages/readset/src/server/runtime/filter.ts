@@ -2,14 +2,24 @@ import { ExpressionBuild, refusePathComparison, RowExpression, type FieldPaths, 
 import type { RowFilter } from "./host.js";
 import { refuseFieldOperator, refuseTestedCondition } from "./operands.js";
 
+/** The distinct values of unused fields that are probed. A valid predicate may have such a field, and a probe of each row slows a scan tenfold. */
+const MAX_PROBED_VALUE_COUNT = 16;
+
 /**
- * Refuses a predicate whose result depends on an expression that is no part of it, as `a` in `a && b`, also where the compiler
- * cannot follow that expression. A valid predicate may build one that it does not need, so it is called again with false for those.
+ * Reports whether the result of `predicate` depends on an expression that is no part of it, as on `a` in `a && b`, also where the
+ * compiler cannot follow that expression. A valid predicate may build one that it does not need, so it is called again, and gets
+ * the result of `replaceUnused` for each such expression.
  */
-function checkUnusedExpressions(predicate: Predicate, build: ExpressionBuild): void {
-  const probe = new ExpressionBuild(build.paths, build);
+function dependsOnUnused(
+  predicate: Predicate,
+  build: ExpressionBuild,
+  replaceUnused: (expression: RowExpression<unknown>) => unknown,
+): boolean {
+  const probe = new ExpressionBuild(build.paths, (expression) =>
+    build.expressions[expression.expressionIndex]?.isUsed ? expression : replaceUnused(expression),
+  );
   probe.callPredicate(predicate);
-  if (probe.formatOperands() !== build.formatOperands()) refuseTestedCondition();
+  return probe.formatOperands() !== build.formatOperands();
 }
 
 function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unknown) => unknown) | undefined {
@@ -18,13 +28,24 @@ function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unkn
   if (!(expression instanceof RowExpression)) return undefined;
   const { expressions, doubtfulComparison } = build;
   if (doubtfulComparison && !expressions.some(({ isField }) => isField)) refusePathComparison(doubtfulComparison);
-  if (expressions.some(({ isUsed }) => !isUsed)) checkUnusedExpressions(predicate, build);
-  const assumedFields = expressions.filter(({ assumptions }) => assumptions);
-  if (assumedFields.length === 0) return expression.evaluate;
+  if (expressions.some(({ isUsed }) => !isUsed) && dependsOnUnused(predicate, build, () => false))
+    refuseTestedCondition();
+  const checkedFields = expressions.filter(({ isField, isUsed, assumptions }) => isField && (!isUsed || assumptions));
+  if (checkedFields.length === 0) return expression.evaluate;
+  const probedValues = new Set<unknown>();
   return (row) => {
-    for (const { evaluate, assumptions } of assumedFields) {
-      const value = evaluate(row);
-      if (!assumptions!.every((holds) => holds(value))) refuseFieldOperator();
+    const probedCount = probedValues.size;
+    for (const { evaluate, isUsed, assumptions } of checkedFields) {
+      const value = evaluate(row, true);
+      if (assumptions?.some((holds) => !holds(value))) refuseFieldOperator();
+      if (!isUsed && probedCount < MAX_PROBED_VALUE_COUNT) probedValues.add(value);
+    }
+    // A built-in, such as includes(), may have compared an unused field.
+    if (
+      probedValues.size > probedCount &&
+      dependsOnUnused(predicate, build, (unused) => (unused.isField ? unused.evaluate(row, true) : unused))
+    ) {
+      refuseFieldOperator();
     }
     return expression.evaluate(row);
   };

@@ -3,12 +3,11 @@
 import { refuse } from "../options.js";
 
 /** The values of `OperandUse` in the server's package quickjs. */
-export const USE_IN_JOIN = 0;
+export const USE_IN_OR = 0;
 export const USE_IN_TEST = 1;
 export const USE_IN_DEFAULT = 2;
 export const USE_IN_COMPARISON = 3;
 export const USE_IN_OPEN_COMPARISON = 4;
-export const USE_AS_STATEMENT = 5;
 
 export function refuseFieldOperator(): never {
   return refuse(

@@ -5,9 +5,12 @@ import type { PaginationOptions } from "../pagination.js";
 import { RowExpression } from "./expression.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
-import { USE_AS_STATEMENT, USE_IN_JOIN } from "./operands.js";
+import { USE_IN_OR } from "./operands.js";
 
 const CLOSED_CURSOR = -1;
+
+/** The conditions of the ranges that the running range functions have made. */
+const builtRanges: Conditions[] = [];
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
@@ -15,6 +18,7 @@ class RangeConditions implements Range {
 
   constructor(conditions: Conditions) {
     this.conditions = conditions;
+    builtRanges.push(conditions);
   }
 
   eq(field: string, value: unknown, extra?: unknown) {
@@ -69,16 +73,33 @@ const WHOLE_INDEX = new RangeConditions([]);
 
 /** Fails the run if `use`, an operator of JavaScript, would ignore what `operand` stands for. */
 export function checkOperand(use: number, operand: object, other: unknown): void {
-  if (operand instanceof RowExpression) return operand.checkUse(use, other);
-  if (!(operand instanceof RangeConditions)) return;
-  if (use === USE_AS_STATEMENT)
-    refuse(
-      "a range function drops a condition; it must return its range, and each condition makes a new one, as in q = q.eq(...)",
-    );
-  if (use === USE_IN_JOIN)
-    refuse(
-      "a range function drops a condition; && and || cannot join ranges, so write q.gte(...).lt(...) or q.in(...)",
-    );
+  if (operand instanceof RowExpression) operand.checkUse(use, other);
+  if (operand instanceof RangeConditions && use === USE_IN_OR) {
+    refuse("a range function drops a condition; || cannot join ranges, so write q.in(...)");
+  }
+}
+
+/** Reports whether an unused condition could have been added to `result`, or else is an alternative that was not chosen. */
+function isDroppedCondition([parent, operator, field]: any, result: any): boolean {
+  if (parent === result) return true;
+  let sibling = result;
+  while (sibling !== undefined && sibling[0] !== parent) sibling = sibling[0];
+  if (sibling === undefined) return false;
+  return sibling[2] !== field || /^(gte? lte?|lte? gte?)$/.test(`${operator} ${sibling[1]}`);
+}
+
+/**
+ * Reports whether `range` tests a range that it does not return, as in `a && b`. It calls `range` again, with false for the
+ * ranges at `unusedIndexes`, which count the calls of methods.
+ */
+function hasTestedRange(range: (q: any) => Range, unusedIndexes: number[]): boolean {
+  let callCount = 0;
+  const probe: any = new Proxy(WHOLE_INDEX, { get: () => () => !unusedIndexes.includes(callCount++) && probe });
+  try {
+    return !range(probe);
+  } catch {
+    return false;
+  }
 }
 
 function selectIndex(
@@ -90,8 +111,26 @@ function selectIndex(
 ): Selection {
   if (extra !== undefined) refuseExtraArguments(caller, [extra]);
   if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError(`${caller}() can be called only once per query`);
+  const earlierCount = builtRanges.length;
   const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
   if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
+  let rest: any = conditions;
+  let unusedIndexes: number[] | undefined;
+  let unusedParents: unknown[] | undefined;
+  while (builtRanges.length > earlierCount) {
+    const built = builtRanges.pop();
+    if (built === rest) {
+      rest = rest[0];
+    } else if (isDroppedCondition(built, conditions)) {
+      refuse(`the range function of ${caller}() drops a condition; each returns a new range, so write q = q.eq(...)`);
+    } else {
+      if (!unusedParents?.includes(built)) (unusedIndexes ??= []).push(builtRanges.length - earlierCount);
+      (unusedParents ??= []).push(built![0]);
+    }
+  }
+  if (unusedIndexes && hasTestedRange(range!, unusedIndexes)) {
+    refuse(`the range function of ${caller}() drops a condition; && cannot join ranges, so write q.gte(...).lt(...)`);
+  }
   return [selection[0], index, conditions as Conditions, selection[3], selection[4]];
 }
 
