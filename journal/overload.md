@@ -144,7 +144,7 @@ So the mix costs goodput, but the second pair shows that it is not the whole mis
 
 **Departures at 2x** are moves, and no silences. Three runs logged each sample of the balancers, and had 21, 0 and 3 departures, all after a `move`. Neither trace had a collection at its first departure. One server had no backlog,
 since it could admit all that its own clients offered. Another had to push those commits too, and its pool was 0.6 to 1 s late. The first is then a valid target. At 5x every server has a backlog, and nobody leaves.
-See `TestKnownIssueOverloadMovesClientsToAServerWithoutABacklog`.
+The leases [now count a backlog](gradual-shedding.md); `TestKnownIssueStartOfAnOverloadMovesClients` has the rest.
 
 Counting a backlog as lateness in the leases might have prevented the 3. The 21 left within 1.5 s of the overload's start, when the samples were those of one slow server. The fix is that admission yields to the delay of other servers' pushes,
 which must not let one slow server throttle the cluster.
