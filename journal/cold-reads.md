@@ -55,6 +55,7 @@ I built the prefetch first, and nearly dropped it: alone it makes everything wor
 
 ## Cost
 
+The lookup of a request takes 2.4 µs instead of 1.5 while a store has no tables, and 3.2 instead of 4.2 with three.
 The release of a processor links to two functions of the Go runtime, which it promises to keep. A file system without `RWF_NOWAIT` behaves as before, at one more failed system call for each read.
 About 70 reads can be in flight, and a disk with a limited rate delays the log's syncs by that queue.
 
@@ -62,4 +63,4 @@ About 70 reads can be in flight, and a disk with a limited rate delays the log's
 
 - Followers read nothing, so a new leader is cold: about 8 reads for each commit in the model, 7,000 a second on a node of the fleet.
 - Once 32 jobs wait for the disk, the cached reads of a region queue behind its cold reads again.
-- No real disk with 200 GB was run.
+- No store of 200 GB was run. The largest run on really cold files was `large-data --rows 4000000 --order time --cache-size 8MiB --jobs cold,check`, with three nodes on 4 cores and 80 times the cache in each: the claim p99 was 21 ms, against 11 with the page cache.
