@@ -9,3 +9,5 @@ waiting? One machine has neither 60 stores nor a cost for each packet, and a thi
 one run. And what breaks under a hot write, at twice the load, and when all sockets are reset?
 
 **Fourth question.** Do 340,000 sockets hold on 36 servers, now that a stalled client stays with its server? Only separate machines have a cost for each packet of a socket. It takes 34 generators.
+
+**Fifth question.** What happens with data beyond the caches, on a disk with few operations a second? One machine has one fast disk for all nodes. Three stores with the load of three of the fleet's answer it, once for each build.
