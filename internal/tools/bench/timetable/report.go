@@ -20,7 +20,7 @@ var stageNames = []string{
 }
 
 // failoverGauges rise on a server, in this order, as it takes the clients of another.
-var failoverGauges = []string{"gateway_connections", "gateway_subscriptions", "subscriptions"}
+var failoverGauges = []string{"gateway_connections", "gateway_subscriptions", "subscriptions", "subscription_intervals"}
 
 // finishedFraction of its rise counts as the end of a phase on a server, since subscriptions also come and go without a fault.
 const finishedFraction = 0.95
