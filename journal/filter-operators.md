@@ -31,14 +31,14 @@ or if the filter has no field.
 
 ## Cost
 
-On one core of a shared machine, three alternating runs:
+On one core of a shared machine, three alternating runs. An earlier set on a busier machine varied by a third on both sides.
 
 | | Before | After |
 |---|---|---|
-| A query that filters one row | 117, 118, 124 µs | 72, 72, 73 µs |
-| The same with 500 rows | 2.35, 2.36, 2.92 ms | 2.13, 2.14, 2.14 ms |
-| `BenchmarkDispatch/loads:loadBoard` | 86, 87, 112 µs | 83, 84, 85 µs |
-| Loading a module of 1.4 MB, once on each server | 317, 321, 325 ms | 377, 386, 401 ms |
+| A query that filters one row | 119, 122, 142 µs | 76, 77, 78 µs |
+| The same with 500 rows | 2.35, 2.43, 2.49 ms | 2.25, 2.27, 2.31 ms |
+| `BenchmarkDispatch/loads:loadBoard` | 90, 90, 92 µs | 89, 90, 93 µs |
+| Loading a module of 1.4 MB, once on each server | 305, 309, 310 ms | 360, 361, 373 ms |
 
 ## What remains
 
