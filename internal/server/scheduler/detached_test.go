@@ -91,3 +91,25 @@ func TestRunningQueryEndsWithItsLostSocket(t *testing.T) {
 		require.Zero(t, f.GetSummary().QueryCount)
 	})
 }
+
+func TestResumesOfDetachedQueriesReadStorageWithinTheAdmissionWindow(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const windowSize, readDelay = 128, 200 * time.Millisecond
+		var keys []string
+		for index := range 4 * windowSize {
+			keys = append(keys, strconv.Itoa(index))
+			f.subscribe(newRequest("get", keys[index])).Detach()
+			sleepFor(0)
+			f.write(keys[index], "->uncached"+keys[index])
+		}
+		f.store.readDelay.Store(int64(readDelay))
+		var resumed []*recorder
+		for _, key := range keys {
+			resumed = append(resumed, f.subscribe(newResumedRequest("get", key)))
+		}
+		sleepFor(readDelay * 3 / 2)
+		require.InDelta(t, windowSize, countResults(resumed), windowSize/8)
+		sleepFor(4 * readDelay)
+		require.Equal(t, len(resumed), countResults(resumed))
+	})
+}

@@ -107,6 +107,8 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 			return
 		}
 		options.Load, w.needsPermit = &w.load, true
+	} else {
+		w.needsPermit = r.class.IsNewWork() // such as the resumes of detached queries, whose rows may have left the cache
 	}
 	w.running = *r
 	outcome, err := w.runFunction(callee, arguments, r.identity, options)
