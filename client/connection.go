@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -39,6 +40,7 @@ type connection struct {
 	actionLifetime       context.Context // of the actions' HTTP requests; it ends only after errSilent
 	cancelActions        context.CancelFunc
 	unread               []byte          // of dialedSocket.received; only the reader uses it
+	hello                *parsedLine     // of unread, until it is handled; only the reader uses it
 	lastPingTime         time.Time       // only the reader uses it
 	moveRace             context.Context // ends when the next move may start a race; only the reader uses it
 	maxTargetDelayMillis atomic.Int64    // of the last move line
@@ -52,13 +54,19 @@ type connection struct {
 	successor     *dialedSocket // the next connection
 	targetURLs    []string      // that the drain line has named
 	closeCause    error
-	token         string // the last that was sent
+	token         string   // the last that was sent
+	identity      identity // of token
 	refreshTimer  *time.Timer
 	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer
 	lease         lease
 	leaseTimer    *time.Timer
 	isLapsed      bool // as the subscriptions were last told
+}
+
+type parsedLine struct {
+	text     []byte
+	response protocol.Response
 }
 
 // outputItem is an encoded line, or the payload of a pong frame.
@@ -200,9 +208,18 @@ func (c *connection) HandlePing(payload []byte) {
 // HandlePong implements protocol.LineHandler.
 func (*connection) HandlePong() {}
 
+// parseLine reuses the hello that the dial has parsed, which is the costliest line of a reconnect.
+func (c *connection) parseLine(line []byte) (protocol.Response, error) {
+	if hello := c.hello; hello != nil && bytes.Equal(line, hello.text) {
+		c.hello = nil
+		return hello.response, nil
+	}
+	return protocol.ParseResponse(line)
+}
+
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
-	response, err := protocol.ParseResponse(line)
+	response, err := c.parseLine(line)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)

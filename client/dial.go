@@ -20,9 +20,10 @@ const maxHelloBytes = 1 << 20
 
 // dialedSocket is a WebSocket whose hello has arrived, and on which nothing has been sent.
 type dialedSocket struct {
-	server server
-	socket net.Conn
-	hello  protocol.Response
+	server    server
+	socket    net.Conn
+	hello     protocol.Response
+	helloText []byte
 	// dialTime precedes the server's reading of its clock for hello.
 	dialTime time.Time
 	// received holds all bytes that followed the handshake, for the connection to read again.
@@ -85,7 +86,7 @@ func (d *dialedSocket) readHello(source io.Reader) (err error) {
 func (d *dialedSocket) HandleLine(line []byte) error {
 	response, err := protocol.ParseResponse(line)
 	if err == nil && response.Type == protocol.TypeHello {
-		d.hello = response
+		d.hello, d.helloText = response, bytes.Clone(line)
 	}
 	return nil
 }

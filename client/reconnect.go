@@ -118,6 +118,7 @@ func (c *Client) runConnection(ctx context.Context, dialed *dialedSocket, token 
 	current := &connection{
 		client: c, activity: ctx, socket: dialed.socket, server: dialed.server, unread: dialed.received, lastPingTime: time.Now(),
 		isLapsed: true, lease: lease{maxStaleness: c.options.MaxStaleness.Milliseconds()},
+		hello:       &parsedLine{dialed.helloText, dialed.hello},
 		serverClock: serverClock{dialTime: dialed.dialTime, helloMillis: dialed.hello.WallClockMillis},
 	}
 	current.lifetime, current.cancel = context.WithCancel(ctx)

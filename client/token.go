@@ -78,11 +78,11 @@ func (c *connection) refreshToken() {
 }
 
 // authenticate makes later lines those of the token's caller. A token of the same caller precedes the lines that are not yet
-// written, since it could expire behind them. The caller holds Client.mutex.
+// written, since it could expire behind them. The caller holds Client.mutex, and has passed token to setIdentity.
 func (c *connection) authenticate(token string) {
-	if parseIdentity(token) != parseIdentity(c.token) {
+	if c.identity != *c.client.identity {
 		c.urgentIndex = len(c.output)
 	}
-	c.token = token
+	c.token, c.identity = token, *c.client.identity
 	c.sendUrgent(outputItem{payload: encodeLine(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})})
 }
