@@ -305,15 +305,19 @@ func TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt(t *testing.T) {
 	config := servertest.NewConfig()
 	oldNode := catalogtest.StartApp(t, config.Store, oldApp)
 	ctx, cancel := context.WithCancel(t.Context())
+	var stopping *server.Server
 	config.Store = hookedStore{config.Store, func() {
 		cancel()
-		time.Sleep(200 * time.Millisecond) // lets the server see that before its target is stored
+		assert.Eventually(t, func() bool { // the server has seen that before its target is stored
+			err := stopping.DeployGoVersion(t.Context(), "new", catalog.DeployOptions{IsDryRun: true}, func(string) {})
+			return err != nil && strings.Contains(err.Error(), "the server is stopping")
+		}, testTimeout, time.Millisecond)
 	}}
 	config.DrainDelay = 2 * time.Second // outlasts the delay between two rounds of maintenance
 	var err error
 	config.GoApp, err = newApp.Build()
 	require.NoError(t, err)
-	stopping, err := server.New(ctx, config)
+	stopping, err = server.New(ctx, config)
 	require.NoError(t, err)
 	deployContext, cancelDeploy := context.WithCancel(t.Context())
 	go func() {
