@@ -23,11 +23,13 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/testing/simulation/machine"
 )
 
 // laggingStore delivers commits at once, and frontiers after a delay.
 type laggingStore struct {
 	*kvtest.Store
+	host                                 host.Host
 	readDelay, stampDelay, frontierDelay atomic.Int64 // of time.Duration
 	// promptSpan, if set before the first delay, is exempt from it.
 	promptSpan kv.Span
@@ -51,20 +53,26 @@ func (f mixedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
 	return f.Get(span) >= timestamp
 }
 
+func (s *laggingStore) sleep(delay time.Duration) {
+	if delay > 0 {
+		host.Sleep(s.host, delay)
+	}
+}
+
 func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	delay := time.Duration(s.readDelay.Load())
-	if time.Sleep(min(delay, timeout)); delay > timeout {
+	if s.sleep(min(delay, timeout)); delay > timeout {
 		return nil, kv.ErrUnavailable
 	}
 	return s.Store.Read(at, ranges, timeout-delay)
 }
 
 func (s *laggingStore) TryRead(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration, done kv.ReadCallback) {
-	kvtest.TryRead(host.NewSystem(), s, at, ranges, timeout, done)
+	kvtest.TryRead(s.host, s, at, ranges, timeout, done)
 }
 
 func (s *laggingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
-	time.Sleep(time.Duration(s.stampDelay.Load()))
+	s.sleep(time.Duration(s.stampDelay.Load()))
 	return s.Store.GetFreshStamp(timeout)
 }
 
@@ -81,7 +89,7 @@ func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) 
 		if delay == 0 {
 			published, publishedNumber = update.Frontier, number
 		} else {
-			time.AfterFunc(delay, func() {
+			s.host.AfterFunc(delay, func() {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if number > publishedNumber {
@@ -116,23 +124,41 @@ type fixture struct {
 	*Scheduler
 }
 
+func newFixture(t *testing.T, h host.Host, processorCount int) *fixture {
+	f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h), host: h}, registry: prometheus.NewRegistry(), flows: map[string]*batch.Flow{}}
+	f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
+	f.catalog.SetProgram(0, f.program)
+	c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
+	f.freeBytes.Store(1 << 30)
+	f.Scheduler = New(Config{
+		Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, processorCount, f.store.Flush), Registerer: f.registry,
+		GetFreeBytes: func() int { return int(f.freeBytes.Load()) },
+	})
+	return f
+}
+
+// runSeededFixture is runFixture for a measurement that depends on the order of simultaneous tasks, which synctest leaves to chance.
+// The test must use the clock of f.host, and no method of f that calls synctest.Wait.
+func runSeededFixture(t *testing.T, test func(f *fixture)) {
+	driver := machine.NewDriver(1)
+	h := driver.NewProcess("server")
+	h.Go(func() {
+		f := newFixture(t, h, 2)
+		host.Sleep(h, time.Second)
+		test(f)
+		driver.Stop(nil)
+	})
+	require.NoError(t, driver.Run(time.Hour))
+}
+
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) { runFixtureOn(t, 2, test) }
 
 func runFixtureOn(t *testing.T, processorCount int, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		h := host.NewSystem()
-		f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h)}, registry: prometheus.NewRegistry(), flows: map[string]*batch.Flow{}}
-		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
-		f.catalog.SetProgram(0, f.program)
-		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
-		f.freeBytes.Store(1 << 30)
-		f.Scheduler = New(Config{
-			Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, processorCount, f.store.Flush), Registerer: f.registry,
-			GetFreeBytes: func() int { return int(f.freeBytes.Load()) },
-		})
+		f := newFixture(t, host.NewSystem(), processorCount)
 		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
-		defer c.Close()
+		defer f.cache.Close()
 		defer f.Close()
 		sleepFor(time.Second) // a query starts with no more allowance than the age of the process
 		test(t, f)
@@ -190,6 +216,10 @@ func (f *fixture) write(keysAndValues ...string) kv.Timestamp {
 
 func (f *fixture) subscribe(request Request) *recorder {
 	defer synctest.Wait()
+	return f.startSubscription(request)
+}
+
+func (f *fixture) startSubscription(request Request) *recorder {
 	r := &recorder{t: f.t}
 	var err error
 	r.Subscription, err = f.Subscribe(request, r)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -30,14 +31,14 @@ type hotRowLoad struct {
 func (l hotRowLoad) measureDelays(t *testing.T) []time.Duration {
 	const duration, samplePeriod = 5 * time.Second, 100 * time.Millisecond
 	delays := make([]time.Duration, l.queryCount)
-	runFixture(t, func(_ *testing.T, f *fixture) {
-		readKeys, loadStartTime := make([][]string, l.queryCount), time.Now().Add(time.Second)
+	runSeededFixture(t, func(f *fixture) {
+		readKeys, loadStartTime := make([][]string, l.queryCount), f.host.Now()+time.Second
 		f.program["rows"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
 			for key := range strings.FieldsSeq(string(parseKey(call))) {
 				_, _ = call.Snapshot.Get([]byte(key)) // the snapshot keeps the error
 			}
-			if !time.Now().Before(loadStartTime) {
-				time.Sleep(time.Millisecond)
+			if f.host.Now() >= loadStartTime {
+				host.Sleep(f.host, time.Millisecond)
 			}
 			return function.Outcome{}, nil
 		}}
@@ -47,29 +48,29 @@ func (l hotRowLoad) measureDelays(t *testing.T) []time.Duration {
 			readKeys[index] = l.listReadKeys(index)
 			request := newRequest("rows", strings.Join(readKeys[index], " ")+" "+strconv.Itoa(index))
 			request.Flow = &callers[index%len(callers)]
-			recorders = append(recorders, f.subscribe(request))
+			recorders = append(recorders, f.startSubscription(request))
 		}
-		sleepFor(time.Second)
+		host.Sleep(f.host, time.Second)
 		f.store.frontierDelay.Store(int64(l.frontierDelay))
-		timestamps, commitTimes := map[string][]kv.Timestamp{}, map[kv.Timestamp]time.Time{}
+		timestamps, commitTimes := map[string][]kv.Timestamp{}, map[kv.Timestamp]time.Duration{}
 		for commitIndex := range int(duration / l.period) {
 			var keysAndValues []string
 			keys := slices.Sorted(slices.Values(l.listWrittenKeys(commitIndex)))
 			for _, key := range keys {
 				keysAndValues = append(keysAndValues, key, strconv.Itoa(commitIndex))
 			}
-			timestamp := f.write(keysAndValues...)
-			commitTimes[timestamp] = time.Now()
+			timestamp := f.commit(keysAndValues...)
+			commitTimes[timestamp] = f.host.Now()
 			for _, key := range keys {
 				timestamps[key] = append(timestamps[key], timestamp)
 			}
-			if sleepFor(l.period); commitIndex%int(samplePeriod/l.period) != 0 {
+			if host.Sleep(f.host, l.period); commitIndex%int(samplePeriod/l.period) != 0 {
 				continue
 			}
 			for index, r := range recorders {
 				for _, key := range readKeys[index] {
 					if count, _ := slices.BinarySearch(timestamps[key], r.getLabel()+1); count < len(timestamps[key]) {
-						delays[index] = max(delays[index], time.Since(commitTimes[timestamps[key][count]]))
+						delays[index] = max(delays[index], f.host.Now()-commitTimes[timestamps[key][count]])
 					}
 				}
 			}
@@ -129,8 +130,10 @@ func TestHerdReadsARecentSnapshotBehindALaggingFrontier(t *testing.T) {
 func TestCallersWithSeveralQueriesOfAHerdNeedOnePass(t *testing.T) {
 	t.Parallel()
 	load := newSingleRowLoad()
+	singleQueryDelay := slices.Max(load.measureDelays(t))
+	require.LessOrEqual(t, singleQueryDelay, passTime+time.Duration(load.queryCount)*intervalPerQuery+2*load.period, "one pass and its interval")
 	load.queriesPerCaller = 10
-	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), passTime+writeGap)
+	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), singleQueryDelay+load.period)
 }
 
 func TestSmallCommitsDoNotStarveAHerd(t *testing.T) {

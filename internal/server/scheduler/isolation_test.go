@@ -344,7 +344,7 @@ func TestLagRisesWhileNoTimestampIsIssued(t *testing.T) {
 func TestLagRisesOnAServerThatStartsWithoutStorage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := host.NewSystem()
-		store := &laggingStore{Store: kvtest.NewStore(h)}
+		store := &laggingStore{Store: kvtest.NewStore(h), host: h}
 		store.stampDelay.Store(int64(30 * time.Second))
 		c := cache.New(cache.Config{Host: h, Store: store})
 		s := New(Config{Host: h, Store: store, Cache: c, Pool: batch.NewPool(h, 1, store.Flush)})
