@@ -52,7 +52,7 @@ func requireTranscript(t *testing.T, standardInput, transcript string) {
 		if err := root.ExecuteContext(t.Context()); err != nil {
 			fmt.Fprintln(&output, "readset:", err)
 		}
-		actual := regexp.MustCompile(`(?m)^.* rows so far\.\n`).ReplaceAllString(output.String(), "") // only a slow run prints these
+		actual := regexp.MustCompile(`(?m)^.* so far(, \d+%.*)?\.\n`).ReplaceAllString(output.String(), "") // only a slow run prints these
 		require.Regexp(t, "(?s)^"+strings.ReplaceAll(regexp.QuoteMeta(expected), "…", ".*")+"\n$", actual, commandLine)
 	}
 }
