@@ -7,15 +7,21 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/job"
-	"github.com/readset/readset/internal/tools/localcluster"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/engine"
 )
 
 type counter struct {
@@ -50,15 +56,78 @@ func newCounterApp() *readset.App {
 	return app
 }
 
-// The bound counts commits, and so does not depend on the speed of the machine.
+// memoryTransport is one end of a connection within the process.
+type memoryTransport struct {
+	address string
+	peer    *memoryTransport
+	inbox   chan *wire.Envelope
+	closed  chan struct{}
+}
+
+func newMemoryTransport(address string) *memoryTransport {
+	return &memoryTransport{address: address, inbox: make(chan *wire.Envelope, 1024), closed: make(chan struct{})}
+}
+
+func (m *memoryTransport) Send(_ string, envelope *wire.Envelope) {
+	select {
+	case m.peer.inbox <- proto.CloneOf(envelope):
+	default:
+	}
+}
+
+func (m *memoryTransport) Listen(handler func(from string, envelope *wire.Envelope)) {
+	go func() {
+		for {
+			select {
+			case envelope := <-m.inbox:
+				time.Sleep(100 * time.Microsecond)
+				handler(m.peer.address, envelope)
+			case <-m.closed:
+				return
+			}
+		}
+	}()
+}
+
+func (*memoryTransport) IsReceiving(string) bool { return false }
+
+func (*memoryTransport) Reset(string) {}
+
+func (m *memoryTransport) Close() error {
+	close(m.closed)
+	return nil
+}
+
+// startStorageNode returns the client of a storage node that has neither sockets nor files, and so can run on virtual time.
+func startStorageNode(t *testing.T) *kvclient.Client {
+	h, logger := host.NewSystem(), slog.New(slog.DiscardHandler)
+	nodeEnd, clientEnd := newMemoryTransport("node"), newMemoryTransport("client")
+	nodeEnd.peer, clientEnd.peer = clientEnd, nodeEnd
+	network, seeds := mesh.New(h, nodeEnd, mesh.Options{Address: nodeEnd.address}), []string{nodeEnd.address}
+	node, err := storage.Start(storage.Config{
+		Host: h, Mesh: network, Engine: engine.NewMemory(h, nil), Address: nodeEnd.address, JoinAddresses: seeds, Logger: logger,
+		OnFailure: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	client := kvclient.New(h, mesh.New(h, clientEnd, mesh.Options{Address: clientEnd.address}), kvclient.Options{Seeds: seeds, Logger: logger})
+	t.Cleanup(func() {
+		client.Close()
+		node.Stop()
+		network.Close()
+		time.Sleep(time.Minute) // lets every task end
+	})
+	require.NoError(t, client.Bootstrap(1, catalogtest.Timeout))
+	return client
+}
+
+// In real time, the jobs would continue while the writer is descheduled.
 func TestWriteDoesNotWaitForAllSlowJobsOfItsRow(t *testing.T) {
+	synctest.Test(t, checkWritesBesideSlowJobs)
+}
+
+func checkWritesBesideSlowJobs(t *testing.T) {
 	const jobCount, maxPrecedingCount = 30, 5
-	storage, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), StorageNodeCount: 1})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, storage.Stop()) })
-	store, err := storage.NewClient(nil)
-	require.NoError(t, err)
-	t.Cleanup(store.Close)
+	store := startStorageNode(t)
 	node := catalogtest.StartApp(t, store, newCounterApp())
 	node.MustCall(t, "counter:schedule", fmt.Sprintf(`{"id":0,"jobCount":%d}`, jobCount))
 
