@@ -1,8 +1,11 @@
 package action_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -101,13 +104,33 @@ func TestAnotherServerTakesAnExpiredLease(t *testing.T) {
 }
 
 // A server that is frozen and then stopped leaves its job as a server that the action has crashed.
+// makeJobDue ends the lease or the backoff of a job now, if it is in state.
+func makeJobDue(t *testing.T, store kv.Store, idText string, state jobstore.State) {
+	id, err := jobstore.ParseID(idText)
+	require.NoError(t, err)
+	at, err := store.GetFreshStamp(testTimeout)
+	require.NoError(t, err)
+	stored, err := jobstore.Load(func(key []byte) ([]byte, error) { return kv.ReadValue(store, at, key, testTimeout) }, id)
+	require.NoError(t, err)
+	if stored.State != state || stored.DueTime.Before(time.Now()) {
+		return
+	}
+	due := *stored
+	due.DueTime = time.Now()
+	writes := jobstore.ListWrites(stored, &due)
+	slices.SortFunc(writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+	_, err = store.Commit(&kv.Transaction{Snapshot: at, Reads: []kv.Span{jobstore.RecordSpan}, Writes: writes}, testTimeout)
+	require.True(t, err == nil || errors.Is(err, kv.ErrConflict), err)
+}
+
+// The test ends each lease itself, since a short one could expire on a busy machine before its attempt has sent a request.
 func TestActionThatEndsItsServersIsKeptAsFailed(t *testing.T) {
 	t.Parallel()
 	config := servertest.NewConfig()
 	var err error
 	config.GoApp, err = newGoApp().Build()
 	require.NoError(t, err)
-	config.JobLeaseDuration = 300 * time.Millisecond
+	config.JobLeaseDuration = time.Hour
 	mock, shared, id := startMockService(t), config.Store, ""
 	for serverIndex := range 5 {
 		store := &frozenStore{Store: shared}
@@ -116,18 +139,21 @@ func TestActionThatEndsItsServersIsKeptAsFailed(t *testing.T) {
 		if serverIndex == 0 {
 			id = f.schedulePost(mock.url)
 		}
+		f.waitUntil(func() bool {
+			makeJobDue(t, shared, id, jobstore.Retrying)
+			return len(mock.requests) > 0
+		})
 		require.Equal(t, id, mock.receive().key)
 		store.isFrozen.Store(true)
 		f.stop()
+		makeJobDue(t, shared, id, jobstore.Running)
 	}
 	config.Store = shared
 	f := startServer(t, config)
 	failed := f.waitForState(jobstore.Failed)
 	require.Contains(t, failed.Error.Message, "expired repeatedly")
 	require.Zero(t, failed.FailureCount)
-	for len(mock.requests) > 0 { // a busy machine lets further leases expire
-		mock.receive()
-	}
+	require.Empty(t, mock.requests)
 	f.sendAsAdmin(http.MethodPost, job.RetryPath, fmt.Sprintf("[%q]", id))
 	mock.receive().status <- http.StatusOK
 }
