@@ -208,7 +208,7 @@ func formatAuthenticate(token string) string {
 
 func TestNoResultCrossesAChangeOfIdentity(t *testing.T) {
 	s := startServer(t, newStore())
-	socket := s.dial()
+	socket := s.dial().skipStaleNotices()
 	socket.send(formatSubscribe(1, "users:getSubject", "a"))
 	var lastLabel uint64
 	var value []byte
@@ -298,7 +298,7 @@ func enableTLS(g *Gateway) {
 
 // fillSocket writes more than a socket's buffers hold, while a healthy client gets every value.
 func fillSocket(t *testing.T, s *testServer, iterationCount int) {
-	healthy := s.dial()
+	healthy := s.dial().skipStaleNotices()
 	healthy.send(formatSubscribe(1, "keys:getLength", "a"))
 	healthy.expect(protocol.TypeResult)
 	for iteration := range iterationCount {

@@ -259,6 +259,24 @@ type rawSocket struct {
 	t      testing.TB
 	reader io.ReadWriter
 	lines  []string
+	// staleIDs is nil unless the socket skips stale notices. It has the subscriptions whose last line was one.
+	staleIDs map[uint64]bool
+}
+
+// skipStaleNotices is for a test of something other than staleness, whose work can make an update late on a busy machine.
+// receive then omits each notice, and the label that ends it.
+func (r *rawSocket) skipStaleNotices() *rawSocket {
+	r.staleIDs = map[uint64]bool{}
+	return r
+}
+
+func (r *rawSocket) shouldSkip(response protocol.Response) bool {
+	if r.staleIDs == nil || response.Type == protocol.TypeHeartbeat {
+		return response.Type == protocol.TypeHeartbeat
+	}
+	wasStale := r.staleIDs[response.ID]
+	r.staleIDs[response.ID] = response.Type == protocol.TypeStale
+	return response.Type == protocol.TypeStale || wasStale && response.Type == protocol.TypeUnchanged
 }
 
 func (s *testServer) dial() *rawSocket { return s.dialPath(protocol.SyncPath) }
@@ -286,7 +304,8 @@ func (r *rawSocket) send(lines ...string) {
 // receive skips heartbeats.
 func (r *rawSocket) receive() (response protocol.Response, err error) {
 	require.NoError(r.t, r.SetReadDeadline(time.Now().Add(testTimeout)))
-	for response.Type == "" || response.Type == protocol.TypeHeartbeat {
+	for response.Type == "" || r.shouldSkip(response) {
+		response = protocol.Response{}
 		if len(r.lines) == 0 {
 			message, err := wsutil.ReadServerText(r.reader)
 			if err != nil {

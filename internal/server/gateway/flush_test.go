@@ -24,6 +24,7 @@ func forEachTransport(t *testing.T, test func(t *testing.T, adjust func(*Gateway
 
 func TestLargeRequestsAndResults(t *testing.T) {
 	forEachTransport(t, func(t *testing.T, adjust func(*Gateway)) {
+		startTime := time.Now() // the server may date a change earlier than its commit, but not before its own start
 		s := startServer(t, newStore(), adjust)
 		socket := s.dial()
 		socket.send(formatSubscribe(1, "keys:get", "a"), strings.Repeat(" ", 8<<20), formatMutation(2, "b"))
@@ -35,7 +36,6 @@ func TestLargeRequestsAndResults(t *testing.T) {
 		}
 		require.Equal(t, map[string]bool{protocol.TypeResult: true, protocol.TypeReply: true}, types)
 		large := `"` + strings.Repeat("x", 8<<20) + `"`
-		startTime := time.Now()
 		s.write("a", large)
 		response, err := socket.receive()
 		if response.Type == protocol.TypeStale { // under the race detector, so large a result can take seconds

@@ -158,7 +158,7 @@ func TestIncompleteHandshakeIsReportedAsJSON(t *testing.T) {
 
 func TestResultThatCanNeverFitGetsAnError(t *testing.T) {
 	s := startSmallServer(t)
-	socket := s.dial()
+	socket := s.dial().skipStaleNotices()
 	s.write("a", `"`+strings.Repeat("x", testBudgetBytes/5)+`"`)
 	for _, line := range []string{`{"type":"query","id":1,` + formatCopy(0) + "}", formatCopySubscribe(2, 0)} {
 		socket.send(line)

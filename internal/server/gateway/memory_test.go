@@ -135,7 +135,7 @@ func TestIncompleteRequestsShareTheirCallersMemory(t *testing.T) {
 
 func TestResultsCountTowardTheConnectionsLimit(t *testing.T) {
 	s := startSmallServer(t)
-	socket := s.dial()
+	socket := s.dial().skipStaleNotices()
 	openCount, refusal := socket.subscribeUntilRefused(0)
 	require.Equal(t, errorcode.LimitExceeded, refusal.Code)
 	require.InDelta(t, 30, openCount, 2)
@@ -154,7 +154,7 @@ func TestOneCallerLeavesMemoryForTheOthers(t *testing.T) {
 			s := startSmallServer(t)
 			startBytes := getLiveBytes()
 			dialAs := func(token string) *rawSocket {
-				socket := s.dial()
+				socket := s.dial().skipStaleNotices()
 				socket.send(formatAuthenticate(token))
 				socket.expect(protocol.TypeAuthenticated)
 				return socket
@@ -225,7 +225,7 @@ func TestReadSetIsChargedAsItGrows(t *testing.T) {
 func TestClosedSubscriptionsOfASharedQueryRetainNothing(t *testing.T) {
 	const iterationCount = 30
 	s := startSmallServer(t)
-	socket := s.dial()
+	socket := s.dial().skipStaleNotices()
 	for id := range 3 * iterationCount {
 		socket.send(formatSubscribe(id+2, "keys:get", "b"))
 		socket.expect(protocol.TypeResult)
