@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } from "./support/browser";
-import { REPOSITORY, runCommand } from "./support/cluster";
+import { REPOSITORY, runCommand, sendSignal } from "./support/cluster";
 import { createClient, makeErrorLine } from "./support/mock-server";
 import { startProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
@@ -94,7 +94,7 @@ describe("the starter's page", NEEDS_BROWSER, () => {
   test("it notices a frozen server, and a post that it sends again is stored once", async (t) => {
     const { openTab, queryLoads } = await startProfile(t);
     const tab = await openTab();
-    server.kill("SIGSTOP");
+    sendSignal(server.pid!, "SIGSTOP");
     await postLoad(tab, "Tulsa");
     await waitForStatus(tab, "Reconnecting");
     await tab.getByText("Not confirmed yet: the post of the load to Tulsa.").waitFor();

@@ -2,6 +2,7 @@ import { Activity, useEffect, useState } from "react";
 import { createRoot } from "react-dom/client";
 import { ReadsetClient } from "readset/client";
 import { ReadsetProvider, usePendingMutations, useQuery } from "readset/react";
+import "../support/single-dial";
 
 const client = new ReadsetClient({
   urls: new URLSearchParams(location.search).getAll("url"),

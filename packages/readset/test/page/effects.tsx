@@ -4,6 +4,7 @@ import { useEffect, useState } from "react";
 import { createRoot } from "react-dom/client";
 import { ReadsetClient } from "readset/client";
 import { ReadsetProvider, useMutation } from "readset/react";
+import "../support/single-dial";
 
 function Marker({ thread, markRead }: { thread: number; markRead: (args: { thread: number }) => Promise<unknown> }) {
   useEffect(() => void markRead({ thread }), [markRead, thread]);

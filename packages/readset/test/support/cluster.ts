@@ -1,7 +1,7 @@
 import { execFile, spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -17,6 +17,13 @@ interface Manifest {
   nodes: { role: string; pid: number; address: string; url?: string }[];
   adminTokenFile: string;
   jwtSecretFile: string;
+}
+
+/** On Linux, a SIGSTOP returns once the process has stopped. Its threads run on until one is scheduled to take the signal. */
+export function sendSignal(pid: number, signal: NodeJS.Signals): void {
+  process.kill(pid, signal);
+  if (signal !== "SIGSTOP" || process.platform !== "linux") return;
+  while (!/^State:\s+[TZ]/m.test(readFileSync(`/proc/${pid}/status`, "utf8")));
 }
 
 /** Builds readset and runs one of its commands that start a cluster of processes on loopback. */
@@ -54,8 +61,8 @@ export async function startCluster(...commandArguments: string[]) {
     binary,
     urls: servers.map((server) => server.url!),
     adminToken: (await readFile(manifest.adminTokenFile, "utf8")).trim(),
-    signalServer: (index: number, signal: NodeJS.Signals) => process.kill(servers[index]!.pid, signal),
-    signalStorageNode: (index: number, signal: NodeJS.Signals) => process.kill(storageNodes[index]!.pid, signal),
+    signalServer: (index: number, signal: NodeJS.Signals) => sendSignal(servers[index]!.pid, signal),
+    signalStorageNode: (index: number, signal: NodeJS.Signals) => sendSignal(storageNodes[index]!.pid, signal),
     storageAddresses: storageNodes.map((node) => node.address),
     deploy: (app: string) =>
       runCommand(binary, [

@@ -4,7 +4,7 @@ import type { TestContext } from "node:test";
 import { ReadsetClient, type ClientOptions } from "readset/client";
 import { WebSocketServer, type WebSocket } from "ws";
 import { getRequestTimeMs } from "../../src/client/protocol";
-import { Dialer } from "../../src/client/dial";
+import "./single-dial";
 import { waitUntil } from "./wait";
 
 export type Line = { type: string; id?: number } & Record<string, unknown>;
@@ -61,9 +61,6 @@ export class MockConnection {
     }
   }
 }
-
-// A busy machine must not make a client open a second socket.
-Dialer.prototype.getStep = () => ({ dialCount: 1, delayMs: 5000 });
 
 /** A mock server renews a lease only once, so `createClient` gives its clients the longest. */
 const mockUrls = new Set<string>();

@@ -8,7 +8,8 @@ import { fileURLToPath } from "node:url";
 /** Bundles a file of test/page, serves it on loopback, and returns its URL. */
 export async function servePage(t: TestContext, file: string): Promise<string> {
   const entryPoints = [fileURLToPath(new URL(`../page/${file}`, import.meta.url))];
-  const { outputFiles } = await build({ entryPoints, bundle: true, write: false });
+  // The annotation sideEffects of package.json would remove the imports of single-dial.ts.
+  const { outputFiles } = await build({ entryPoints, bundle: true, write: false, ignoreAnnotations: true });
   const server = createServer((request, response) => {
     const isScript = request.url === "/main.js";
     response.setHeader("Content-Type", isScript ? "text/javascript" : "text/html");
