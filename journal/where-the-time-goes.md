@@ -17,10 +17,9 @@ One machine has neither 60 stores nor a cost for each packet, and a third of the
 
 ## The limit
 
-A claim needs 6 sequential round trips: half from the client, half to the leaders, one for the timestamp, one for replication, one for the outcome and the value together, half to the client, and up to one and a half for the intent, the request for
-the value and the slowest of three leaders. At the idle network's 3 ms, with a sync of 0.7 ms and about 1 ms of CPU, **the limit is 20 ms.**
+A claim needs 6 sequential round trips: the five of [its life](../docs/architecture.md#the-life-of-a-claim), and one read that misses the cache. At the idle network's 3 ms, with a sync of 0.7 ms and about 1 ms of CPU, **the limit is 20 ms.**
 
-After a server's loss, each of 11 others takes 15,000 subscriptions, at 140 µs each on the 3 cores that it has idle: 0.7 s. With a reset connection and ten round trips, **the limit is 0.8 s,** and 2 s if a silent server must first be detected.
+After a server's loss, each of 11 others takes 15,000 subscriptions, at 140 µs each on the 3 cores that it has idle: 0.7 s. With a reset connection and ten round trips, **the limit is 0.8 s,** plus the detection of a server that is only silent.
 
 ## Before: 135b38f5
 

@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // newRoundTripModel returns a settled model whose stores all report roundTrip.
@@ -86,4 +89,18 @@ func TestSlowStoreLeadsNoneOfManyHotRegions(t *testing.T) {
 	}
 	m.settle()
 	require.Zero(t, m.countLeaders()[m.view.Stores[7].Record.Id])
+}
+
+func TestKnownIssueOracleStaysOnASlowStore(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	system := m.view.Regions[0]
+	slowStoreID := system.LeaderStoreId
+	m.view.Stores[slices.IndexFunc(m.view.Stores, func(s Store) bool { return s.Record.Id == slowStoreID })].RoundTrip = 20 * time.Millisecond
+	m.settle()
+	require.Equal(t, []uint64{slowStoreID}, m.planner.slowStoreIDs)
+	var violation error
+	if system.LeaderStoreId == slowStoreID {
+		violation = errors.New("every commit waits for an oracle whose round trip is four times that of the other voters")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
