@@ -27,6 +27,8 @@ type dialRace struct {
 	// isUrgent means that the client's own server is silent. Otherwise all clients of a server may be dialing at once, and early
 	// hedges would multiply that load.
 	isUrgent bool
+	// leavesLateServer means that a load balancer may keep sending dials to the client's own server, where they hang.
+	leavesLateServer bool
 	// isUnhedged means that the race is worth only one dial.
 	isUnhedged bool
 	// acceptsAny makes the first answer win if no acceptable one follows within a step.
@@ -74,7 +76,7 @@ func (r *dialRace) getStep(index int, roundTrip time.Duration) (dialCount int, d
 	if r.isUrgent {
 		delay = hedgeDelay
 	}
-	if r.isUrgent && r.mayBeBalanced && index < quickStepCount { // a load balancer sends a share of them to the silent server
+	if (r.isUrgent || r.leavesLateServer) && r.mayBeBalanced && index < quickStepCount { // a share of them reach the client's own server
 		dialCount = index + 1
 	}
 	delay += 2 * roundTrip

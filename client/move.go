@@ -62,7 +62,7 @@ func (c *connection) startMove(targetURLs []string, maxDelayMillis int64) {
 	}
 	go func() {
 		defer endRace()
-		c.tryMove(dialRace{isAcceptable: isBetter, onLastStep: endRace}, candidates, ErrMoved, drainTimeout)
+		c.tryMove(dialRace{isAcceptable: isBetter, leavesLateServer: maxDelayMillis > 0, onLastStep: endRace}, candidates, ErrMoved, drainTimeout)
 	}()
 }
 

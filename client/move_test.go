@@ -334,3 +334,17 @@ func TestMoveDoesNotWaitForAHangingDialOnceAnotherServerHasRecovered(t *testing.
 		require.Equal(t, testURLs[2], m.currentURL)
 	})
 }
+
+func TestMovePassesAStarvedServerToWhichABalancerReturnsItsDials(t *testing.T) {
+	const proxyURL = "http://proxy:1"
+	runWithMocks(t, []string{proxyURL, testURLs[0]}, func(m *mockCluster) {
+		m.connect(Options{URLs: []string{proxyURL}})
+		// The starved server has the fewest connections, so it gets every dial until enough of them wait there.
+		starved, timely := m.servers[proxyURL], m.servers[testURLs[0]]
+		starved.handshakeDelay, starved.replacement, starved.maxDialCount = time.Minute, timely, 1+6
+		m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 200})
+		m.advanceTime(protocol.DefaultMaxStaleness)
+		require.Len(m.t, timely.sockets, 1)
+		require.Equal(m.t, []error{ErrMoved}, m.disconnects)
+	})
+}

@@ -169,6 +169,17 @@ test("a repeated move line starts a second race only after the last step of the 
   assert.equal(client.getConnectionState().url, listUrls(3)[1]);
 });
 
+test("a move passes a late server to which a load balancer returns six dials", async () => {
+  const { simulation, counts } = await connectInSimulation(listUrls(1));
+  simulation.silentSocketCount = 1 + 6;
+  simulation.deliverMessage(JSON.stringify({ type: "move", maxDelayMs: 200 }));
+  for (let count = 0; count < 3; count++) {
+    await simulation.advanceTime(500);
+    simulation.deliverMessage(""); // the server is not silent
+  }
+  assert.equal(counts.request, 2);
+});
+
 test("a move dials three of many servers that take 900 ms", async () => {
   const { simulation } = await connectInSimulation(listUrls(12));
   simulation.silentSocketCount = Infinity;

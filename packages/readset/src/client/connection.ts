@@ -384,6 +384,7 @@ export class Connection {
     const candidates = all.filter(({ name }) => all.length === 1 || name !== this.#server.name);
     await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`, {
       onLastStep: allowNextRace,
+      leavesLateServer: maxDelayMs !== undefined,
     });
     allowNextRace();
   }
@@ -410,7 +411,7 @@ export class Connection {
     candidates: readonly Server[],
     isBetter: (dialed: DialedSocket) => boolean,
     formatReason: (url: string) => string,
-    options: Pick<DialRace, "onLastStep" | "isUnhedged">,
+    options: Pick<DialRace, "onLastStep" | "isUnhedged" | "leavesLateServer">,
   ) {
     try {
       if (this.#getToken) await fetchToken(this.#getToken, false, attempt.lifetime.signal);

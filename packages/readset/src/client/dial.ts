@@ -26,6 +26,8 @@ export interface DialRace {
   isAcceptable(dialed: DialedSocket): boolean;
   /** The client's own server is silent. Otherwise it still works, and hedges come later. */
   isUrgent?: boolean;
+  /** A load balancer may keep sending dials to the client's own server, where they hang. */
+  leavesLateServer?: boolean;
   /** The first answer wins if no acceptable one follows within a step. */
   acceptsAny?: boolean;
   /** The only candidate may be a load balancer, whose next server may answer better. */
@@ -71,10 +73,16 @@ export class Dialer {
   }
 
   /** Returns how many dials the step with `index` may start, and the time until the next. */
-  getStep(index: number, candidateCount: number, isUrgent = false): { dialCount: number; delayMs: number } {
+  getStep(
+    index: number,
+    candidateCount: number,
+    isUrgent = false,
+    leavesLateServer = false,
+  ): { dialCount: number; delayMs: number } {
     const delayMs = (isUrgent ? 1 : 2) * HEDGE_DELAY_MS + 2 * this.roundTripMs;
-    // A load balancer sends a share of the dials to the silent server.
-    const dialCount = isUrgent && candidateCount === 1 && index < QUICK_STEP_COUNT && !this.#isBrowser ? index + 1 : 1;
+    // A load balancer sends a share of the dials to the client's own server.
+    const mayReturn = (isUrgent || leavesLateServer) && candidateCount === 1;
+    const dialCount = mayReturn && index < QUICK_STEP_COUNT && !this.#isBrowser ? index + 1 : 1;
     return { dialCount, delayMs: Math.min(delayMs * 2 ** Math.max(0, index + 1 - QUICK_STEP_COUNT), MAX_STEP_MS) };
   }
 
@@ -142,7 +150,7 @@ export class Dialer {
       const startStep = () => {
         if (fallback) return finishWithAnswer();
         const candidateCount = race.listCandidates().length;
-        const { dialCount, delayMs } = this.getStep(stepIndex++, candidateCount, race.isUrgent);
+        const { dialCount, delayMs } = this.getStep(stepIndex++, candidateCount, race.isUrgent, race.leavesLateServer);
         if (race.usesBackoff) this.#backoff = { stepCount: stepIndex, lastStepAt: performance.now() };
         if (performance.now() + delayMs < deadline) stepTimer.start(delayMs, startStep);
         if (isExhausted(liveCount, candidateCount) || (race.isUnhedged && liveCount > 0)) return race.onLastStep?.();
