@@ -97,7 +97,8 @@ type Balancer struct {
 	timelyCount   int           // of connections at timelyTime
 	minorityTime  time.Duration // of the first of the current samples in a minority, or 0
 	cutOffTime    time.Duration // of the last sample in a minority, or 0
-	isFlapping    bool          // minorityTime is within leaseRetention of an earlier sample in a minority
+	cutOffCount   int           // of connections when the server was cut off, or 0 once its lateness is forgotten
+	isFlapping    bool          // the server has been cut off twice within leaseRetention, and timely in between
 	peakDelay     time.Duration // since timelyTime; see recoveryFactor
 	lateUntil     time.Duration // see Lease.WasLate
 	busyUntil     time.Duration // see Sample.AdmissionDelay
@@ -113,12 +114,13 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
 	credit, isStarved := b.credit, min(elapsed, b.lastElapsed) >= 2*SampleInterval
 	b.sampleTime, b.lastElapsed, b.credit = now, elapsed, 0
-	delay := min(sample.Delay+b.measureMinorityDelay(now, sample.IsInMinority), MaxDelay)
+	delay := min(sample.Delay+b.measureMinorityDelay(now, sample), MaxDelay)
 	// The first late sample may follow a stall that has ended, so it counts as recovering too.
 	b.peakDelay -= elapsed / recoveryFactor
 	isRecovering := (b.peakDelay <= 0 || delay < b.peakDelay) && !isStarved // the delay of a starved server rises in steps
 	if delay < LateDelay {
 		b.timelyTime, b.timelyCount, b.peakDelay = now, sample.ConnectionCount, 0
+		b.forgetCutOff(now, sample.ConnectionCount)
 	} else {
 		b.peakDelay = max(b.peakDelay, delay)
 		b.lateUntil = min(max(b.lateUntil+recoveryFactor*elapsed, now+2*renewalInterval), now+MaxDelay)
@@ -180,16 +182,27 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	return plan
 }
 
-func (b *Balancer) measureMinorityDelay(now time.Duration, isInMinority bool) time.Duration {
-	if !isInMinority {
+func (b *Balancer) measureMinorityDelay(now time.Duration, sample Sample) time.Duration {
+	if !sample.IsInMinority {
 		b.minorityTime = 0
 		return 0
 	}
-	if b.minorityTime == 0 {
-		b.minorityTime, b.isFlapping = now, b.cutOffTime != 0 && now-b.cutOffTime < leaseRetention
+	if b.minorityTime == 0 && !b.wasCutOff() {
+		b.cutOffCount, b.isFlapping = sample.ConnectionCount, b.cutOffTime != 0 && now-b.cutOffTime < leaseRetention
 	}
-	b.cutOffTime = now
+	b.minorityTime, b.cutOffTime = cmp.Or(b.minorityTime, now), now
 	return min(minorityDelayFactor*(now-b.minorityTime), 2*LateDelay)
+}
+
+// wasCutOff reports whether the server has been in a minority since it was last timely.
+func (b *Balancer) wasCutOff() bool { return b.cutOffTime != 0 && b.cutOffTime >= b.timelyTime }
+
+// forgetCutOff follows a timely sample. The lateness of a server that was cut off says nothing about its capacity, and the others
+// may be overloaded with its clients. A server that has kept them, as in an outage of all storage, may still be catching up.
+func (b *Balancer) forgetCutOff(now time.Duration, connectionCount int) {
+	if !b.isFlapping && now-b.cutOffTime < MaxDelay && 2*connectionCount < b.cutOffCount {
+		b.lateUntil, b.cutOffCount = min(b.lateUntil, now+2*renewalInterval), 0
+	}
 }
 
 // getMeanCount includes only the servers that clients can choose by their URL.
@@ -210,7 +223,7 @@ func (b *Balancer) RecordDeparture(now time.Duration) {
 	b.credit, b.departureTime = b.credit+creditPerDeparture, now
 	// Without its clients, a slow server seems to keep up. One that was cut off has its full capacity once it is back,
 	// and is avoided only if that repeats.
-	if b.timelyTime < b.sampleTime && (b.minorityTime == 0 || b.isFlapping) {
+	if b.timelyTime < b.sampleTime && (!b.wasCutOff() || b.isFlapping) {
 		b.impairedUntil = now + leaseRetention
 	}
 }

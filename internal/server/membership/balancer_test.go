@@ -292,3 +292,23 @@ func TestKnownIssueServerOnASlowLinkMovesItsClientsSlowly(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestServerOfAReturnedZoneHasRoomSoonIfItsClientsHaveLeft(t *testing.T) {
+	const clientCount, healTime, catchUpTime = 100, 12 * time.Second, 14 * time.Second
+	for remainingCount, expectedDelay := range map[int]time.Duration{0: 2 * renewalInterval, clientCount: MaxDelay} {
+		b, view := new(Balancer), &View{Leases: []Lease{{}}}
+		for now := SampleInterval; now < catchUpTime; now += SampleInterval {
+			// Its links return one at a time, and the sockets of its former clients then end.
+			b.Plan(now, Sample{Delay: now, IsInMinority: now < healTime || now == healTime+time.Second, ConnectionCount: clientCount}, view)
+			if now >= healTime {
+				b.RecordDeparture(now)
+			}
+		}
+		now := catchUpTime
+		for plan := b.Plan(now, Sample{ConnectionCount: remainingCount}, view); plan.IsAvoided || plan.GetReportedDelay() > 0; {
+			now += SampleInterval
+			plan = b.Plan(now, Sample{ConnectionCount: remainingCount}, view)
+		}
+		require.InDelta(t, expectedDelay, now-catchUpTime, float64(SampleInterval), "remainingCount is %d", remainingCount)
+	}
+}
