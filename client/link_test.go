@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 const (
@@ -137,14 +139,29 @@ func TestStallOfASharedLinkCausesNoStorm(t *testing.T) {
 	}
 }
 
+// stallNearlyFullLink raises the utilization to 0.85 with the stall. The handshakes before it need more room.
+func stallNearlyFullLink(t *testing.T, stallTime, observationTime time.Duration) linkOutcome {
+	return linkScenario{300, false, busyPushInterval, 0.4, time.Second, func(link *sharedLink, urls []string) time.Duration {
+		link.packetTime = link.packetTime * 85 / 40
+		return stallLink(stallTime)(link, urls)
+	}}.run(t, observationTime)
+}
+
 // The queue takes 4 s to drain, and pings that report its delay would keep it full.
 func TestShortStallOfANearlyFullLinkCostsNoDial(t *testing.T) {
-	outcome := linkScenario{300, false, busyPushInterval, 0.4, time.Second, func(link *sharedLink, urls []string) time.Duration {
-		link.packetTime = link.packetTime * 85 / 40
-		return stallLink(600*time.Millisecond)(link, urls)
-	}}.run(t, dialTimeout)
+	outcome := stallNearlyFullLink(t, 600*time.Millisecond, dialTimeout)
 	require.Zero(t, outcome.dialCount)
 	require.Zero(t, outcome.recoveryTime)
+}
+
+// Without dials, pings and advance lines, the queue would drain in 7 s.
+func TestKnownIssueNearlyFullLinkStaysCongestedAfterALongStall(t *testing.T) {
+	const maxRecoveryTime = 15 * time.Second
+	var violation error
+	if outcome := stallNearlyFullLink(t, 2*time.Second, 2*maxRecoveryTime); outcome.recoveryTime > maxRecoveryTime {
+		violation = fmt.Errorf("results are stale for %v after the stall", outcome.recoveryTime)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestClientsOfASharedLinkLeaveSilentServersInTime(t *testing.T) {
