@@ -41,10 +41,13 @@ A server that has missed samples in two intervals in a row now ignores recoverie
 
 | `chaos --scale 0.02 --faults slow-cpu-server`, alternately | Before | After |
 |---|---|---|
-| Worst push, s | 3.8, 5.0 | 2.3, 3.0 |
-| Slowest answer, s | 3.4, 4.9 | 2.8, 2.3 |
+| Worst push, s | 3.8, 5.0, 2.4 | 2.3, 3.0, 1.9 |
+| Slowest answer, s | 3.4, 4.9, 4.6 | 2.8, 2.3, 2.3 |
+| `slow-link-server`: worst push, s | 3.2, 4.0 | 4.8, 2.2, 4.4 |
 
-**The bound of 2 s is still missed.** The delay that the server measures reaches 500 ms only about a second after the fault, and its `move` lines share its CPU quota. A slow link is unchanged: see `TestKnownIssueServerOnASlowLinkMovesItsClientsSlowly`.
+The third pair and the last row compare all changes of this entry and of stalled-clients.md. The run with 4.8 s also missed the bound after its first late period, with 2.2 s.
+
+**The bound of 2 s is still missed.** The delay that the server measures reaches 500 ms only about a second after the fault, and its `move` lines share its CPU quota. A slow link gained nothing: its delay hovered around 500 ms for 2 s, and each dip counted as a recovery. See `TestKnownIssueServerOnASlowLinkMovesItsClientsSlowly`.
 
 The cost, in the model with samples 250 ms apart, is the late time for each client of the slow server: 4.2 s became 0.3 s with 4 servers at 0.7, but 1.0 s became 5.0 s with 12 at 0.9, and 40 s became 87 s with 4 at 0.9, which cannot carry the load.
 
