@@ -120,3 +120,12 @@ func TestKnownIssueValueWaitsForTheNextPollOfABusyFeed(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestStatusHasTheRoundTripOfEachStore(t *testing.T) {
+	runDistantCluster(t, func(c *testCluster, _ func(int) int) {
+		c.sleep(30 * time.Second)
+		for _, store := range c.getStatus().Stores {
+			require.InEpsilon(t, (2 * hopDelay).Microseconds(), store.Report.RoundTripMicros, 0.1, store.Record.Address)
+		}
+	})
+}

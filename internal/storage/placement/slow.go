@@ -28,6 +28,15 @@ func GetMaxSlowStoreCount(storeCount int) int {
 	return storeCount / slowStoreDivisor
 }
 
+// CanBeSlow reports whether a store with roundTrip may count as slow, given the round trip of the median store.
+func CanBeSlow(roundTrip, median time.Duration) bool {
+	return roundTrip > median && roundTrip*slowPercent/recoveredPercent >= getSlowThreshold(median)
+}
+
+func getSlowThreshold(median time.Duration) time.Duration {
+	return max(median*slowPercent/100, median+minSlowExcess)
+}
+
 // findSlowStores follows loadRegions.
 func (p *Planner) findSlowStores(c *cluster, stores []Store) {
 	previousIDs := p.slowStoreIDs
@@ -60,7 +69,7 @@ func (p *Planner) findSlowStores(c *cluster, stores []Store) {
 	}
 	for _, input := range compared[:maxSlowCount] {
 		s := c.storesByID[input.Record.Id]
-		if getRank(input) >= max(median*slowPercent/100, median+minSlowExcess) && input.RoundTrip > median && !busyLeaders[s] {
+		if getRank(input) >= getSlowThreshold(median) && input.RoundTrip > median && !busyLeaders[s] {
 			p.slowStoreIDs, c.slowStores = append(p.slowStoreIDs, s.id), append(c.slowStores, s)
 		}
 	}

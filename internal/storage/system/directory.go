@@ -304,6 +304,7 @@ func (d *Directory) getStatus(timestamp kv.Timestamp) *wire.Status {
 			entry.Report = &wire.StoreReport{
 				StoreId: store.Id, IsShedding: report.IsShedding, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
 				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount, IsDiskUnverified: report.IsDiskUnverified,
+				RoundTripMicros: report.RoundTripMicros,
 			}
 		}
 		status.Stores = append(status.Stores, entry)

@@ -164,25 +164,41 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 	lastChange := time.Now()
 	return r.waitForStatus(ctx, balanceTimeout, func(status *Status) string {
 		generations := uint64(0)
-		leaderCounts := map[string]int{}
 		for _, region := range status.Regions {
 			generations += region.report.Region.Generation
-			leaderCounts[region.Leader]++
 		}
 		if generations != lastGenerations {
 			lastGenerations, lastChange = generations, time.Now()
 		}
-		underloaded := slices.DeleteFunc(slices.Clone(status.LiveAddresses), func(address string) bool {
-			return address == status.System.Leader || 2*(leaderCounts[address]+1)*len(status.LiveAddresses) >= len(status.Regions)
-		})
-		if len(underloaded) > placement.GetMaxSlowStoreCount(len(status.LiveAddresses)) {
-			return fmt.Sprintf("%s leads only %d of %d regions", underloaded[0], leaderCounts[underloaded[0]], len(status.Regions))
+		gap := status.findLeadershipGap()
+		if gap != "" {
+			return gap
 		}
 		if time.Since(lastChange) < settlePeriod {
 			return "replicas are still moving"
 		}
 		return status.findReplicationGap()
 	})
+}
+
+// findLeadershipGap describes a store that leads too few regions although placement cannot count it as slow, or returns "".
+func (s *Status) findLeadershipGap() string {
+	leaderCounts := map[string]int{}
+	for _, region := range s.Regions {
+		leaderCounts[region.Leader]++
+	}
+	roundTrips := slices.Sorted(maps.Values(s.roundTrips))
+	exemptCount := placement.GetMaxSlowStoreCount(len(s.LiveAddresses))
+	for _, address := range s.LiveAddresses {
+		if address == s.System.Leader || 2*(leaderCounts[address]+1)*len(s.LiveAddresses) >= len(s.Regions) {
+			continue
+		}
+		if exemptCount == 0 || s.roundTrips[address] == 0 || !placement.CanBeSlow(s.roundTrips[address], roundTrips[len(roundTrips)/2]) {
+			return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(s.Regions))
+		}
+		exemptCount--
+	}
+	return ""
 }
 
 // WaitUntilReplicated waits until nodes are live stores, and every region has a leader and all its
@@ -245,8 +261,9 @@ type Status struct {
 	LiveAddresses []string
 
 	replicationFactor int
-	storeIDs          map[string]uint64 // of the live stores
-	zones             map[string]string // of the live stores
+	storeIDs          map[string]uint64        // of the live stores
+	zones             map[string]string        // of the live stores
+	roundTrips        map[string]time.Duration // of the live stores that report one
 }
 
 // Region is the placement of one region.
@@ -265,11 +282,15 @@ func (r *Regions) ReadStatus() (*Status, error) {
 		return nil, fmt.Errorf("read the cluster's status: %w", err)
 	}
 	status := &Status{replicationFactor: int(reply.Info.ReplicationFactor), storeIDs: map[string]uint64{}, zones: map[string]string{}}
+	status.roundTrips = map[string]time.Duration{}
 	for _, store := range reply.Stores {
 		if store.Record.State == wire.StoreRecord_ACTIVE && store.SilenceMillis <= maxSilenceMillis && store.Report != nil {
 			status.LiveAddresses = append(status.LiveAddresses, store.Record.Address)
 			status.storeIDs[store.Record.Address] = store.Record.Id
 			status.zones[store.Record.Address] = store.Record.Zone
+			if store.Report.RoundTripMicros > 0 {
+				status.roundTrips[store.Record.Address] = time.Duration(store.Report.RoundTripMicros) * time.Microsecond
+			}
 		}
 	}
 	for index, report := range reply.Regions {

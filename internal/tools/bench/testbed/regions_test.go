@@ -3,7 +3,9 @@ package testbed
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,5 +28,32 @@ func TestRandomVotersCoverEveryPlacementThatSpreadsOverZones(t *testing.T) {
 			placements[[3]uint64(voters)] = true
 		}
 		require.Len(t, placements, expectedPlacementCount)
+	}
+}
+
+func TestOnlySlowStoresMayLeadNothingInABalancedCluster(t *testing.T) {
+	const usualRoundTrip, slowRoundTrip = 5 * time.Millisecond, 6 * time.Millisecond
+	for name, test := range map[string]struct {
+		storeCount, idleCount int
+		idleRoundTrip         time.Duration
+		isBalanced            bool
+	}{
+		"slow stores":          {18, 6, slowRoundTrip, true},
+		"too many slow stores": {18, 7, slowRoundTrip, false},
+		"small cluster":        {15, 1, slowRoundTrip, false},
+		"new store":            {18, 1, usualRoundTrip, false},
+		"unknown round trip":   {18, 1, 0, false},
+	} {
+		status := Status{roundTrips: map[string]time.Duration{}}
+		for index := range test.storeCount {
+			address := fmt.Sprint("node", index)
+			status.LiveAddresses = append(status.LiveAddresses, address)
+			status.roundTrips[address] = test.idleRoundTrip
+			if index >= test.idleCount {
+				status.roundTrips[address] = usualRoundTrip
+				status.Regions = append(status.Regions, slices.Repeat([]Region{{Leader: address}}, 10)...)
+			}
+		}
+		require.Equal(t, test.isBalanced, status.findLeadershipGap() == "", name)
 	}
 }
