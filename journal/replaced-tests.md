@@ -153,3 +153,29 @@ A model that did not write the change compared each with its predecessor.
 | `TestFailureOfACallWithoutAwaitFailsTheActionUnlessItIsHandled` | Its endless loop without `await` [now runs on](bugs/action-drops-unawaited-callback.md) | Moved to two tests, as an ignored function and as the loser of a race |
 | `TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite` | It expected that a row which awaits its rewrite is [absent](bugs/row-absent-during-extension.md) | Stricter |
 | `TestQueryThatWouldIgnoreAConditionFailsTheRun` | One case [equals a valid filter](filter-operators.md#what-remains) that is now accepted | Weaker for that case, which is an expected failure |
+
+## Tests that changed after 135b38f5
+
+Another model that wrote none of these changes compared each test with its predecessor by reading. It broke the product only for the restored checks of the gateway and the status.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `WaitUntilBalanced` of the benchmarks | From 16 stores on, any third of them could lead nothing | Was weaker: the fault `grow` no longer waited for its new nodes to lead. **Restored:** the status has each store's round trip, and only a store that placement can count as slow is exempt |
+| `TestUnreadRepliesEndTheirConnection` | Replaced, as above | Was weaker: no other test closed a connection whose output does not fit its memory. **Restored** by `TestReplyThatExceedsTheFreeMemoryEndsItsConnection` |
+| `TestRetriedRequestCommitsOnce` | It repeats an attempt, and accepts the record of an earlier one | Was weaker: a first attempt could be its own duplicate. **Restored** |
+| "mutations take effect once and in order while one server is paused and another is killed" | It sends mutations after each signal | Stricter in its faults, but a call could go without its optimistic result. **Restored** |
+| `TestKnownIssueStrictComparisonInAHelperIsConstant` | Its successor passes a field to the helper, and not the builder | The former form is a case **again** |
+| `TestCallersWithSeveralQueriesOfAHerdNeedOnePass` | The bound of the longest delay rose from 1.1 to 1.23 s | **Weaker.** The product takes 1.21 s in the seeded schedule, and 1.12 s with 5% fewer queries. The median, 1.06 s, now has the former bound |
+| `TestQueryThatWouldIgnoreAConditionFailsTheRun` | As above | **Weaker:** `q.eq(name, "north")` with a computed `name` was refused at 135b38f5, and selects wrong rows again, as in 7038974d |
+| The gateway's tests with `skipStaleNotices`, and `TestLargeRequestsAndResults` | They accept a stale notice, or an earlier one | As strict for their subjects. The absence of a notice was a timed assertion |
+| The pages of browser tests | They dial one socket at a time | Weaker: parallel dials now run in a browser only in the embedded bundles |
+| `TestServerThatIsCutOffMovesAllClientsWithinASecond`, `TestDeparturesCountForMore…`, `TestIdleTimeCoversOnlyAllowedCores`, `TestCollectionLeavesBusyCoresToOtherProcesses` | They pinned rules that have changed | As strict, for the new rules |
+| `TestRangeIsUncachedInBoundedSteps`, `TestOverwrittenRowsAreNotCachedTwice` | They follow the cache's new removal and eviction | As strict. A step may also release three nodes of the tree |
+| Five tests of the pacer | Removed with it | `TestRoundTripOmitsTheTimeAtThePeer` keeps the clocks' wraparound and the late echo |
+| The hot row, the goodput of slow writers, the other herds, and the write beside slow jobs | They run in a seeded schedule or on virtual time | The same bounds, for one to three schedules. `TestContentionOnRealStorage` keeps real threads |
+| `TestActionThatEndsItsServersIsKeptAsFailed` | It ends each lease itself | Stricter: no further attempt may run. `TestAnotherServerTakesAnExpiredLease` lets one expire |
+| Three tests of backfills and rewrites, `TestClosedConnectionDropsItsQueuedMutations`, `TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt`, the starter's frozen server, and the transcripts | They stop maintenance, wait for a state, or skip a line of progress | As strict |
+| Raw commits in the tests of backups and transactions | They repeat after an unknown outcome or an abort | The same final results. A transaction without reads may now also be aborted at its first attempt |
+| `TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage` | Its outage takes 6.5 s instead of 7, so that a heartbeat precedes the next dial | It shows the same issue, and also requires that the socket stays |
+| `TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite`, `TestFailureOfACallWithoutAwait…` | As above | Confirmed |
+| The other expected failures that became tests | Each input is now a case with an assertion | Stricter. Prefix ranges are measured at two other sizes; eight from 280,000 to 350,000 took 73.9 to 77.2 bytes, against the bound of 80 |

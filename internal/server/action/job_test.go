@@ -103,7 +103,6 @@ func TestAnotherServerTakesAnExpiredLease(t *testing.T) {
 	})
 }
 
-// A server that is frozen and then stopped leaves its job as a server that the action has crashed.
 // makeJobDue ends the lease or the backoff of a job now, if it is in state.
 func makeJobDue(t *testing.T, store kv.Store, idText string, state jobstore.State) {
 	id, err := jobstore.ParseID(idText)
@@ -123,6 +122,7 @@ func makeJobDue(t *testing.T, store kv.Store, idText string, state jobstore.Stat
 	require.True(t, err == nil || errors.Is(err, kv.ErrConflict), err)
 }
 
+// A server that is frozen and then stopped leaves its job as a server that the action has crashed.
 // The test ends each lease itself, since a short one could expire on a busy machine before its attempt has sent a request.
 func TestActionThatEndsItsServersIsKeptAsFailed(t *testing.T) {
 	t.Parallel()

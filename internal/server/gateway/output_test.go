@@ -91,6 +91,24 @@ func TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection(t *testing
 	}
 }
 
+// No unsent output precedes the reply, so the client cannot make room by reading.
+func TestReplyThatExceedsTheFreeMemoryEndsItsConnection(t *testing.T) {
+	s := startSmallServer(t)
+	socket, resume := s.dial(), s.stallKeyA()
+	socket.send(fmt.Sprintf(`{"type":"mutation","id":1,"function":"keys:getInMutation","args":{"key":"a"},"requestId":%q}`, uuid.Must(uuid.NewV7())))
+	s.waitForUsage(usage{resourceConnections: 1, resourceRequests: 1})
+	for index := 0; s.config.Memory.GetFreeBytes() > testValueBytes; index++ {
+		account, charge := new(budget.Account), new(budget.Charge)
+		account.Open(s.config.Memory, budget.CallerKey{Name: fmt.Sprint(index)})
+		defer account.Close()
+		require.Nil(t, account.Resize(charge, testValueBytes/8, budget.ForUpdate))
+		defer account.Release(charge)
+	}
+	resume()
+	waitUntil(t, func() bool { return s.countDisconnections(string(errorcode.Overloaded)) == 1 })
+	s.waitForUsage(usage{})
+}
+
 func TestQueryThatOutlastsABlockedConnectionLeavesNoCharge(t *testing.T) {
 	s := startServer(t, newStore())
 	socket := queueReplies(s, 10)

@@ -133,7 +133,9 @@ func TestCallersWithSeveralQueriesOfAHerdNeedOnePass(t *testing.T) {
 	singleQueryDelay := slices.Max(load.measureDelays(t))
 	require.LessOrEqual(t, singleQueryDelay, passTime+time.Duration(load.queryCount)*intervalPerQuery+2*load.period, "one pass and its interval")
 	load.queriesPerCaller = 10
-	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), singleQueryDelay+load.period)
+	delays := slices.Sorted(slices.Values(load.measureDelays(t)))
+	require.LessOrEqual(t, delays[len(delays)-1], singleQueryDelay+load.period)
+	require.LessOrEqual(t, delays[len(delays)/2], passTime+writeGap, "the median query waits for no interval")
 }
 
 func TestSmallCommitsDoNotStarveAHerd(t *testing.T) {

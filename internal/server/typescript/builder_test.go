@@ -54,6 +54,7 @@ func TestOperatorThatWouldMisreadAnExpressionFailsTheRun(t *testing.T) {
 	checkSelections(t, [][2]string{
 		{`filter((q) => { const depot = q.field("depot"); return q.and(q.neq(depot, "south"), depot !== "north") })`, fieldRefusal},
 		{`filter((q) => { const differs = (field, constant) => field !== constant; return q.and(differs(q.field("depot"), "south")) })`, fieldRefusal},
+		{`filter((q) => { const isNotDear = (builder) => builder.field("rate") !== 2; return q.and(isNotDear(q)) })`, fieldRefusal},
 		{`filter((q) => { const truck = findTruck(q, yes); return q.and(q.neq(truck, ""), truck !== "t1") })`, fieldRefusal},
 		{`filter((q) => { const truck = q.field("truck"); return q.and(truck !== undefined, q.neq(truck, "")) })`, fieldRefusal},
 		{`filter((q) => { const truck = q.field("truck"); return q.and(truck ? q.neq(truck, "t1") : false) })`, fieldRefusal},

@@ -108,8 +108,15 @@ func TestRetriedRequestCommitsOnce(t *testing.T) {
 		for _, hash := range hashes {
 			attempt.Requests = append(attempt.Requests, kv.Request{Hash: [16]byte{hash}, TimeMillis: requestMillis, Reply: []byte(name)})
 		}
-		result, err := c.commitWithRetries(attempt)
+		attemptCount := 0
+		result, err := retryAttempt(func() (kv.CommitResult, error) {
+			attemptCount++
+			return c.client.Commit(attempt, testTimeout)
+		})
 		require.NoError(t, err)
+		for _, duplicate := range result.Duplicates {
+			require.True(t, attemptCount > 1 || string(duplicate.Reply) != name, "the first attempt of %s is its own duplicate", name)
+		}
 		return result
 	}
 	findRecord := func(hash byte) *kv.CommittedRequest {

@@ -323,6 +323,7 @@ test("mutations take effect once and in order while one server is paused and ano
     [final.value, final.isOptimistic, [pausedIndex, killedIndex, getServerIndex()].sort()],
     [expected, false, [0, 1, 2]],
   );
+  assert.deepEqual([...new Set(shown.map(({ entries }) => entries.length))], [...expected, expected.length]);
   shown.forEach(({ entries, timestamp, callCount }, index) => {
     assert.deepEqual(entries, expected.slice(0, callCount));
     assert.ok(timestamp >= (shown[index - 1]?.timestamp ?? 0));
