@@ -37,3 +37,15 @@ One run, in which a throw-away build switched the rule every 16 s, on quieter ho
 | On, 35 s | 41.4 | 222 | 9.0 | 4.0 | 6.5 | 21.9 |
 
 The p99 of that run was one server's. The benchmarks had waited for every store to lead its share, which cost two runs before I noticed.
+
+## On 18 processes
+
+An independent review stopped some of 18 stores for 25 of every 33 ms, under checked load on three busy cores. Both runs had no violation.
+
+| Slow stores | Leaders |
+|---|---|
+| 1 | It led nothing after 7 transfers, and none followed in 40 s |
+| 4 | They led nothing, and a drain took under 1 s. Three healthy stores also lost their leaderships for 5 to 15 s at a time: 97 transfers in 70 s |
+| 7 | After 504 transfers, three slow stores still led their share, and two healthy ones nothing |
+
+A store has only 4 to 7 peers, and nearly half of those three stores' peers were slow. So their median probably was a slow peer's round trip. A lower quantile should help, and has not been tried.
