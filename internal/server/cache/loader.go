@@ -84,7 +84,7 @@ func newPointRanges(keys [][]byte) []kv.ReadRange {
 }
 
 // Loader reads the misses of many runs in a few messages, and caches the answers. One job at a time sends, and another installs, so
-// those runs wait for no mutex. See journal/first-runs.md.
+// those runs wait for no mutex. See journal/first-runs.md and journal/resume-steps.md.
 type Loader struct {
 	cache                 *Cache
 	pool                  *batch.Pool

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,4 +145,34 @@ func TestKnownIssueMassResumeMissesItsDeadline(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkResumeDeadline(t, 9000))
 	knownissue.ExpectFailure(t, checkResumeDeadline(t, 12_000))
+}
+
+// Reconnects take their turns beside mutations, and so more than the 30% of the processors that the mutations leave. The backlog
+// drains only afterwards, with those 30%. See journal/detached-queries.md.
+func TestKnownIssueMassReconnectLeavesABacklogOfMutations(t *testing.T) {
+	const clientCount, mutationsPerPeriod, period = 8000, 14, 10 * time.Millisecond
+	var refusedCount atomic.Int64
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		runJob := batch.JobFunc(func(w *batch.Worker) {
+			if w.IsOverdue() {
+				refusedCount.Add(1)
+			} else {
+				time.Sleep(time.Millisecond)
+			}
+		})
+		for range clientCount {
+			f.pool.AddAll([]batch.RoutedJob{{Route: batch.Route{Class: batch.Opening}, Job: runJob}, {Route: batch.Route{Class: batch.Resume}, Job: runJob}})
+		}
+		for range 10 * time.Second / period {
+			for range mutationsPerPeriod {
+				f.pool.AddTo(batch.Route{Class: batch.Mutation}, runJob)
+			}
+			sleepFor(period)
+		}
+	})
+	var violation error
+	if count := refusedCount.Load(); count > 0 {
+		violation = fmt.Errorf("%d mutations were refused at 70%% load", count)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
