@@ -13,6 +13,7 @@
 | `TestActionThatEndsItsServersIsKeptAsFailed` | A lease of 300 ms expired before its request | The test ends each lease |
 | `TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt` | A sleep of 200 ms ordered two tasks | It waits for the state |
 | `TestClosedConnectionDropsItsQueuedMutations` | The first mutation waited 2 s for the parsing of 16,384 others, and was refused | It starts first |
+| `TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection` | Mutations beyond the admission window were refused after 2 s, so too few replies remained | None waits for the window |
 | Gateway tests with large results | A result that is 1.5 s late follows a stale notice | They skip such notices |
 | Transcripts of commands | The filter of progress lines, which follow 1 s of work, missed those with an estimate | The filter |
 | Single commit attempts on real storage | A recovery aborts an attempt after 150 ms, and its outcome is unknown after 600 ms | They retry, as a server does |
@@ -32,6 +33,8 @@ The first simulated hot row passed without reservations, so one server now has a
 - A runtime that stalls single threads for up to 1 s found most of the tests in real time.
 - `synctest` fixes the time but not the order of simultaneous tasks. A bound on a measurement needs many runs under `-race`, or the driver.
   A shuffled run queue without `-race` showed the herd's failure in only 2 of 500 runs.
+- A copy of testify that logs both sides of each comparison shows a narrow margin after a few runs. The narrowest is the run count of
+  `TestBacklogOfSlowJobsRunsAtRecentSnapshots/of_many_functions`, which has reached its bound of 288 but never exceeded it.
 - The 496 simulated clusters of package `storage` have equal traces with 2 and 32 processors.
 
 **Still sensitive** to a stall of about a second: `TestResetSparesAConnectionThatReceives`, `TestSilentClientIsDroppedAndAnIdleOneIsKept`,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -50,21 +51,35 @@ func TestQueriesAreRefusedBeforeTheirRepliesExceedTheConnectionsMemory(t *testin
 }
 
 func TestLargeRepliesOfMutationsAreWithheldBeforeTheyEndTheConnection(t *testing.T) {
-	const mutationCount = 3 * maxQueuedBytes / testValueBytes / 2
-	for name, budgetBytes := range map[string]int{"unsent bytes": budget.DefaultLimitBytes, "memory of the connection": testBudgetBytes} {
+	// The first batch fits in the admission window, and the others follow one at a time. One that waits for 2 s would be refused.
+	const batchSize = 96
+	for name, test := range map[string]struct{ budgetBytes, mutationCount int }{
+		"unsent bytes":             {budget.DefaultLimitBytes, 3 * maxQueuedBytes / testValueBytes / 2},
+		"memory of the connection": {testBudgetBytes, batchSize},
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := startServer(t, newStore(), func(g *Gateway) { g.config.Memory = budget.New(budgetBytes) })
+			budgetBytes, mutationCount := test.budgetBytes, test.mutationCount
+			s := startServer(t, newStore(), func(g *Gateway) {
+				g.config.Memory = budget.New(budgetBytes)
+				g.timeouts.Request, g.timeouts.Write, g.timeouts.Silence = time.Hour, time.Hour, time.Hour
+			})
 			s.write("a", formatLargeValue(0))
-			// All are admitted before the first reply, since a connection at its memory limit refuses new ones.
+			// The first batch is admitted before the first reply, since a connection at its memory limit refuses new ones.
 			slow, resume := s.dial(), s.stallKeyA()
 			requests := map[uint64]string{}
 			for index := range uint64(mutationCount) {
 				requests[index+1] = fmt.Sprintf(`{"type":"mutation","id":%d,"function":"keys:getInMutation","args":{"key":"a"},"requestId":%q}`, index+1, uuid.Must(uuid.NewV7()))
+				previousLoadCount := s.programLoadCount.Load()
 				slow.send(requests[index+1])
+				waitUntil(t, func() bool { return s.programLoadCount.Load() > previousLoadCount })
+				if index+1 == batchSize {
+					s.waitForUsage(usage{resourceConnections: 1, resourceRequests: batchSize})
+					resume()
+				}
+				if index+1 >= batchSize {
+					waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 0 })
+				}
 			}
-			s.waitForUsage(usage{resourceConnections: 1, resourceRequests: mutationCount})
-			resume()
-			waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 0 })
 			require.Zero(t, s.countDisconnections(string(errorcode.Overloaded))+s.countDisconnections("slow_reader"))
 
 			var withheldID uint64
