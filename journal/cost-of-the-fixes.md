@@ -1,0 +1,35 @@
+# The cost of the bug fixes in the steady workload
+
+## Method
+
+`d696ccbd` has the fixes. It ran alternately with the release `7038974d`, and then with the [first version](baseline.md) `b2b05ff`, three times each, the older build first and without a discarded run.
+Each comparison had a fresh virtual machine with 32 AMD EPYC cores that ran nothing else. Each commit ran its own `readset-bench`, built with `CGO_ENABLED=0`.
+
+```sh
+bin/readset-bench dispatch --preload 1 --storage-nodes 3 --server-cpus 0-7 --generator-cpus 8-15 --warmup 6s --duration 12s --scale 0.13
+bin/readset-bench dispatch --preload 1 --warmup 3s --duration 15s --scale 0.1    # and 0.05
+```
+
+## Results
+
+Cells list the runs in their order. No run reported a violation. _Steal_ is the CPU time that the host took from the machine during the whole command.
+
+| Scale, cores | Build | Claim to board p50 / p99, ms | Storage CPU per commit, µs | Server CPU per commit, µs | Peak server memory, MiB | Steal, s |
+|---|---|---|---|---|---|---|
+| 0.13, 8 | `7038974d` | **206 / 1,581**; 19.1 / 70; 15.8 / 64 | 205; 308; 304 | 791; 738; 752 | 3,914; 3,860; 3,869 | 168; 0; 1 |
+| | `d696ccbd` | **459 / 10,027**; 19.2 / 78; 16.5 / 57 | 231; 334; 326 | 912; 737; 729 | 4,128; 3,935; 3,890 | 45; 0; 1 |
+| 0.1, 32 | `7038974d` | **41 / 154**; 7.9 / 16.4; 8.0 / 15.4 | 841; 971; 960 | 1,138; 1,130; 1,150 | 2,967; 2,947; 2,972 | 306; 27; 8 |
+| | `d696ccbd` | **8.7 / 55**; 7.2 / 13.9; 7.7 / 15.9 | 1,021; 967; 1,044 | 1,190; 1,104; 1,134 | 2,978; 3,017; 2,975 | 59; 0; 0 |
+| 0.05, 32 | `b2b05ff` | 15.0 / 41; 13.6 / 29; 14.1 / 30 | 1,648; 1,561; 1,533 | 1,625; 1,507; 1,478 | 1,981; 1,982; 1,967 | 1; 0; 0 |
+| | `d696ccbd` | 6.4 / 19.7; 6.1 / 12.4; 6.1 / 11.5 | 914; 914; 896 | 1,078; 1,059; 1,058 | 1,692; 1,683; 1,680 | 0; 0; 1 |
+
+The first run of `b2b05ff` reached my timeout of 55 s, but had printed its whole report.
+
+## Verdict
+
+- **With steal at the capacity, the fixed build did worse, in one run.** It had 12,421 late updates and 24,387 refusals, against 0 and 145 for the release, which had more steal.
+  Its generator lagged too, by 1,647 ms at p99 against 295. One pair with unequal steal does not separate the build from the host. The cause was not traced, and no logs were kept.
+- **Storage takes 7 to 8% more CPU for each commit on 8 cores** in the two quiet pairs, and 0 to 9% more on 32. No profile attributes it to a fix.
+- In the quiet pairs, latency and the servers' CPU show no cost, and the servers' memory is at most 2.4% higher. Both builds carry scale 0.13 in the median run; no higher scale was run.
+- Against `b2b05ff`, the medians are 0.43 times the p50, 0.41 times the p99, 0.59 times the storage CPU and 0.70 times the server CPU. Storage's peak memory is higher: 2,307 to 2,407 MiB against 1,369 to 1,534.
+  The two builds' default layouts differ: 4 regions against 407.
