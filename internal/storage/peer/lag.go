@@ -41,7 +41,7 @@ type roundTrips struct {
 
 type lagDetector struct {
 	lag                         time.Duration // 0 with fewer than two peers
-	typicalRoundTrip            time.Duration // the moving average of the lower median over the peers of their mean; 0 if unknown
+	typicalRoundTrip            time.Duration // the moving average of the lower quartile over the peers of their mean; 0 if unknown
 	intervalEndTime, penaltyEnd time.Duration
 	laggingCount                int
 }
@@ -78,15 +78,16 @@ func (t *Table) GetTypicalRoundTrip() time.Duration {
 	return t.detector.typicalRoundTrip
 }
 
-// averageRoundTrips takes the mean round trip of each peer that has answered in an interval.
+// averageRoundTrips takes the mean round trip of each peer that has answered in an interval. A slow store is slow to all its peers,
+// while half of the few peers of a fast store can be slow.
 func (d *lagDetector) averageRoundTrips(means []time.Duration) {
 	if len(means) < 2 {
 		return
 	}
 	slices.Sort(means)
-	median := max(means[(len(means)-1)/2], time.Microsecond)
-	previous := cmp.Or(d.typicalRoundTrip, median)
-	d.typicalRoundTrip = previous + (min(median, maxTypicalFactor*previous+time.Millisecond)-previous)/typicalIntervalCount
+	quartile := max(means[(len(means)-1)/4], time.Microsecond)
+	previous := cmp.Or(d.typicalRoundTrip, quartile)
+	d.typicalRoundTrip = previous + (min(quartile, maxTypicalFactor*previous+time.Millisecond)-previous)/typicalIntervalCount
 }
 
 func (t *Table) detectLag(now time.Duration) {

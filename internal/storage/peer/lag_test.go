@@ -10,12 +10,12 @@ import (
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
-func TestTypicalRoundTripIgnoresOneSlowPeerAndOnePause(t *testing.T) {
+func TestTypicalRoundTripIgnoresSlowPeersAndOnePause(t *testing.T) {
 	var detector lagDetector
 	detector.averageRoundTrips([]time.Duration{time.Second})
 	require.Zero(t, detector.typicalRoundTrip)
 
-	detector.averageRoundTrips([]time.Duration{time.Second, 5 * time.Millisecond, 4 * time.Millisecond})
+	detector.averageRoundTrips([]time.Duration{time.Second, time.Second, time.Second, 5 * time.Millisecond, 4 * time.Millisecond})
 	require.Equal(t, 5*time.Millisecond, detector.typicalRoundTrip)
 
 	detector.averageRoundTrips([]time.Duration{3 * time.Second, 3 * time.Second})

@@ -45,6 +45,8 @@ type store struct {
 	// canResumeCopy means that it is active, and has not been silent or shedding for Options.RepairDelay.
 	canResumeCopy bool
 
+	roundTrip time.Duration // 0 if unknown
+
 	// Of its disk, or 0 if unknown. availableBytes is projected.
 	totalBytes, availableBytes float64
 

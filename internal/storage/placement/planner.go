@@ -87,8 +87,9 @@ type Planner struct {
 	// recoveryTimes holds, by store id, when a store that was unhealthy may be used for balance.
 	recoveryTimes map[uint64]time.Duration
 	// failureTimes holds, by store id, since when a store has been unhealthy.
-	failureTimes map[uint64]time.Duration
-	slowStoreIDs []uint64 // as of the last plan
+	failureTimes   map[uint64]time.Duration
+	slowStoreIDs   []uint64      // as of the last plan
+	slowOracleTime time.Duration // since when the oracle has had a much faster voter, or 0
 }
 
 type regionHistory struct {
@@ -127,6 +128,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c.resumeCopies(p.options.MinResumedBytes)
 	c.spreadSenders()
 	c.repairRegions()
+	p.moveSlowOracle(c)
 	c.followSystemRegion()
 	if view.CanMerge {
 		c.mergeRegions(&p.options, newMergePolicy(&p.options, view))
@@ -155,7 +157,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 			failureTime = cmp.Or(p.failureTimes[id], c.now)
 			p.recoveryTimes[id], p.failureTimes[id] = c.now+p.options.RecoveryDelay, failureTime
 		}
-		s := &store{id: id, zone: input.Record.Zone, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
+		s := &store{id: id, zone: input.Record.Zone, roundTrip: input.RoundTrip, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
 		s.canResumeCopy = state == wire.StoreRecord_ACTIVE && c.now-failureTime < p.options.RepairDelay
 		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
 		s.isDead = input.Silence >= p.options.RepairDelay || state == wire.StoreRecord_REPLACED

@@ -18,6 +18,10 @@ const (
 	slowStoreDivisor = 3
 	// With fewer stores, the median says little, and a store's own load sets its round trip.
 	minComparedStoreCount = 16
+	// The oracle's own load lengthens its round trip by up to 70%, and each of its moves delays every commit. So it leaves a slow
+	// store only once that has had slowOracleFactor times the round trip of another voter for slowOracleDelay.
+	slowOracleFactor = 2
+	slowOracleDelay  = 20 * time.Second
 )
 
 // GetMaxSlowStoreCount returns how many of storeCount stores may lead nothing because they are slow.
@@ -72,5 +76,25 @@ func (p *Planner) findSlowStores(c *cluster, stores []Store) {
 		if getRank(input) >= getSlowThreshold(median) && input.RoundTrip > median && !busyLeaders[s] {
 			p.slowStoreIDs, c.slowStores = append(p.slowStoreIDs, s.id), append(c.slowStores, s)
 		}
+	}
+}
+
+// moveSlowOracle follows findSlowStores.
+func (p *Planner) moveSlowOracle(c *cluster) {
+	oracle, startTime := c.findDedicatedOracle(), cmp.Or(p.slowOracleTime, c.now)
+	p.slowOracleTime = 0
+	if !slices.Contains(c.slowStores, oracle) {
+		return
+	}
+	system := &c.regions[0]
+	candidates := slices.DeleteFunc(slices.Clone(system.copyset.stores), func(s *store) bool {
+		return !s.isStable || s.roundTrip == 0 || slowOracleFactor*s.roundTrip > oracle.roundTrip
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	p.slowOracleTime = startTime
+	if c.now-startTime >= slowOracleDelay && system.isIdle && !system.report.IsPinned {
+		c.issueOperation(system, system.copyset, slices.MinFunc(candidates, func(a, b *store) int { return cmp.Compare(a.roundTrip, b.roundTrip) }))
 	}
 }

@@ -1,14 +1,11 @@
 package placement
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // newRoundTripModel returns a settled model whose stores all report roundTrip.
@@ -91,16 +88,27 @@ func TestSlowStoreLeadsNoneOfManyHotRegions(t *testing.T) {
 	require.Zero(t, m.countLeaders()[m.view.Stores[7].Record.Id])
 }
 
-func TestKnownIssueOracleStaysOnASlowStore(t *testing.T) {
+func TestOracleLeavesOnlyAStoreThatStaysMuchSlower(t *testing.T) {
 	m := newRoundTripModel(t, 30, 5*time.Millisecond)
 	system := m.view.Regions[0]
-	slowStoreID := system.LeaderStoreId
-	m.view.Stores[slices.IndexFunc(m.view.Stores, func(s Store) bool { return s.Record.Id == slowStoreID })].RoundTrip = 20 * time.Millisecond
-	m.settle()
-	require.Equal(t, []uint64{slowStoreID}, m.planner.slowStoreIDs)
-	var violation error
-	if system.LeaderStoreId == slowStoreID {
-		violation = errors.New("every commit waits for an oracle whose round trip is four times that of the other voters")
+	store := &m.view.Stores[slices.IndexFunc(m.view.Stores, func(s Store) bool { return s.Record.Id == system.LeaderStoreId })]
+	for _, step := range []struct {
+		roundTrip, duration time.Duration
+		isLeading           bool
+	}{
+		{9 * time.Millisecond, 2 * slowOracleDelay, true},
+		{20 * time.Millisecond, slowOracleDelay * 3 / 4, true},
+		{9 * time.Millisecond, time.Second, true},
+		{20 * time.Millisecond, slowOracleDelay * 3 / 4, true},
+		{20 * time.Millisecond, slowOracleDelay / 2, false},
+	} {
+		store.RoundTrip = step.roundTrip
+		for range step.duration / planInterval {
+			m.step()
+		}
+		require.Equal(t, step.isLeading, system.LeaderStoreId == store.Record.Id, "%+v", step)
 	}
-	knownissue.ExpectFailure(t, violation)
+	m.settle()
+	require.EqualValues(t, 1, m.countLeaders()[system.LeaderStoreId])
+	require.Zero(t, m.copyCount)
 }
