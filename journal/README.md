@@ -21,6 +21,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The parts of the storage client](client-components.md)
 - [The memory of clients](client-memory.md)
 - [One cluster version](cluster-version.md)
+- [Reads beyond the block cache](cold-reads.md)
 - [First runs on a cold cache](cold-resumes.md)
 - [The collector and the tail latency of a server](collector-cost.md)
 - [The commit path, change by change](commit-path.md)
@@ -33,19 +34,23 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Deltas of rows that repeat text](deltas-of-repeated-text.md)
 - [What a deploy refuses](deploy-checks.md)
 - [Design review](design-review.md)
+- [Keeping the queries of a lost socket](detached-queries.md)
 - [Elections without per-region timers](elections.md)
 - [Runs of `chaos` and `hot` around the fixes to failover](failover-runs.md)
 - [One fair queue](fair-queue.md)
 - [Faults, herds and large data at `648f1272`](fault-and-herd-figures.md)
+- [Operators of JavaScript on filters and ranges](filter-operators.md)
 - [Latency, capacity and bulk jobs at `648f1272`](final-figures.md)
 - [A subscription without a first result](first-result-timeout.md)
 - [First runs without blocking](first-runs.md)
+- [What a claim of the fleet waits for](fleet-claim-waits.md)
 - [Scaling out to separate machines](fleet.md)
 - [Freshness as a lease](freshness-lease.md)
 - [Frontiers on the subscription server](frontiers.md)
 - [Function kinds, admin endpoints and catalog keys](function-kinds.md)
 - [Geospatial indexes](geospatial-indexes.md)
 - [Only a deploy changes the Go version](go-deploys.md)
+- [Servers that are slow, but not late](gradual-shedding.md)
 - [Passes over a herd](herd-passes.md)
 - [Tying an archive to one history](history-marks.md)
 - [Hot writes with different results](hot-writes.md)
@@ -92,6 +97,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The cost of a re-run](rerun-cost.md)
 - [Scheduling re-runs](rerun-scheduling.md)
 - [Resolved timestamps: rounds on demand, confirmed per pair of nodes](resolved-timestamps.md)
+- [The serial steps of a mass resume](resume-steps.md)
 - [A dropped packet between nodes](retransmission-timeout.md)
 - [Rounds in the gateway](rounds.md)
 - [Row format and the Go function path](rows-and-go-api.md)
@@ -108,10 +114,12 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [Leaving a silent server](silent-servers.md)
 - [Bugs found by the simulation](simulation-findings.md)
 - [Deterministic simulation](simulation.md)
+- [Leaders avoid slow stores](slow-leaders.md)
 - [Timeouts on slow paths](slow-paths.md)
 - [Moving clients off a slow server](slow-servers.md)
 - [What rose in the soak](soak.md)
 - [Moves that cannot feed themselves](stable-moves.md)
+- [Clients whose machine stalls](stalled-clients.md)
 - [What a commit costs a storage node](storage-cpu.md)
 - [Stored results, and the previous value](stored-results.md)
 - [Shared subqueries](subqueries.md)
@@ -128,4 +136,5 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [What a server pays for the commits that it does not read](unread-commits.md)
 - [What the TypeScript runtime does not support fails the run](unsupported-javascript.md)
 - [What cannot be verified is refused](unverifiable-input.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Which voters confirm a timestamp](witnesses.md)

@@ -23,9 +23,8 @@ The other runs gave the same order. I chose 1.5 times over 5 s, for at most a th
 |---|---|
 | Lower the 60 ms at which a store sheds by itself | That marks the cluster as degraded, stops the store from receiving replicas, and has no bound on the number of stores |
 | Weigh leaders by the round trip | Leaves some leaders on the worst stores, and so the tail |
-| Move the oracle too | In one of six runs its machine was slow, which added 16 ms to every commit. But its own load lengthens its round trip, so it could circle, and each move delays every commit |
 
-For the same reason a store keeps a region that outweighs its share. Below 16 stores the rule is off, by argument: a store's own load then sets its round trip.
+A store keeps a region that outweighs its share, since that region may be the cause and would then circle. Below 16 stores the rule is off, by argument: a store's own load then sets its round trip.
 
 ## Result
 
@@ -48,4 +47,13 @@ An independent review stopped some of 18 stores for 25 of every 33 ms, under che
 | 4 | They led nothing, and a drain took under 1 s. Three healthy stores also lost their leaderships for 5 to 15 s at a time: 97 transfers in 70 s |
 | 7 | After 504 transfers, three slow stores still led their share, and two healthy ones nothing |
 
-A store has only 4 to 7 peers, and nearly half of those three stores' peers were slow. So their median probably was a slow peer's round trip. A lower quantile should help, and has not been tried.
+A store has only 4 to 7 peers, and nearly half of those three stores' peers were slow. So their median probably was a slow peer's round trip. A store now reports the lower quartile. A unit test shows that; these runs were not repeated.
+
+## The oracle
+
+I first left the oracle out: its own load lengthens its round trip by up to 70%, so it could circle, and each move delays every commit. But in two of seven runs its machine was slow, which added 10 to 16 ms to every commit.
+It now leaves a slow store that has had twice the round trip of another voter for 20 s.
+
+In one run of the fleet I added 14 ms to the packets of the oracle's machine. One store's timestamp went from 11 to 26 ms, and the claim's p50 from about 92 to 103. The oracle moved after 22 s. The claims of that second took 147 ms, and then about 90 again.
+
+A timestamp also needs one other voter. In a run in which both were slow, it took 22 ms with a fast oracle. That needs a move of replicas, which is not built.

@@ -7,6 +7,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Canceled uploads of the Go client starved its other calls](abandoned-uploads-starve-calls.md)
 - [An aborted call reports no effect, and another with its request id commits](abort-of-shared-request-id.md)
 - [A call of an action wrote nothing, and nobody was told](action-call-is-lost-silently.md)
+- [An action dropped the rest of a callback that it had not awaited](action-drops-unawaited-callback.md)
 - [The replies of actions, and their growth, escaped the shares](action-memory-not-charged.md)
 - [An action's result reached the next user](action-result-reaches-next-user.md)
 - [A scheduled action had its effect on a server that could not record it](action-starts-where-it-cannot-finish.md)
@@ -65,6 +66,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [After a crash soon after two address changes, a majority served nothing](cluster-info-not-synced.md)
 - [`cluster up` failed in a shell with `READSET_CERTS_DIR`](cluster-up-inherits-certs-dir.md)
 - [A cold query never finished if storage was over 400 ms away](cold-query-on-long-round-trip.md)
+- [Cold reads made the commits of their region time out](cold-reads-stop-commits.md)
 - [Frequent changes of leader stopped the collection of versions](collection-restarts-with-leader.md)
 - [Commands gave up before their timeout](commands-give-up-before-their-timeout.md)
 - [A commit during a run was late without a stale notice](commit-during-run-late-without-stale.md)
@@ -115,7 +117,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Dials keep their own link congested](dials-congest-their-link.md)
 - [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)
 - [A drain counted a voter whose disk had stalled](drain-counts-stalled-disk.md)
-- [A drain could cut off the last HTTP response (partly open)](drain-cuts-last-response.md)
+- [A drain could cut off the last HTTP response](drain-cuts-last-response.md)
 - [Draining a leader removed the pins of its regions](drain-removes-pin.md)
 - [`node drain` succeeded while another node was dead](drain-with-dead-node.md)
 - [A move made a drained node a voter](drained-learner-becomes-voter.md)
@@ -382,6 +384,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Damage near the end of Pebble's log rolled a replica back](pebble-log-bit-flip.md)
 - [A failed deploy of an index stopped the inserts into an available table](pending-index-blocks-table.md)
 - [A pin kept voters that no operator had chosen](pin-covers-other-voters.md)
+- [Stalled clients kept their link congested, and left healthy servers](pings-keep-a-link-congested.md)
 - [A reload on plain HTTP lost the queue](plain-http-queue-in-memory.md)
 - [A test of the VM pool failed by chance](pool-test-depends-on-chance.md)
 - [54 powers of two print with an extra digit (open)](power-of-two-digits.md)
@@ -398,6 +401,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A query that read only the time was never marked stale](query-without-reads-is-never-stale.md)
 - [Tests in virtual time could crash under the race detector](race-detector-crashes-on-due-timers.md)
 - [The Go client closed the connection that it had chosen](race-discards-its-fallback.md)
+- [The filter of key groups took prefix ranges over 80 bytes](range-filter-exceeds-bytes.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](range-until-now-starves.md)
 - [A loop over `near` or `search` missed a row that the mutation had written](ranked-loop-missed-written-row.md)
 - [The client never connected in React Native](react-native-globals.md)
@@ -441,6 +445,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A large reservation blocked rows that its mutation never touched](reservation-covers-unrelated-rows.md)
 - [A killed server's reservation blocked its rows for up to 10 s](reservation-outlives-server.md)
 - [A reset socket cost its client two resumes](reset-costs-two-resumes.md)
+- [A reset of 8 million cached ranges stalled their readers for 17 s](reset-stalls-its-readers.md)
 - [The pattern of a rest parameter counted toward `length`](rest-pattern-length.md)
 - [`import --restart` duplicated rows after a resumed import](restart-duplicates-rows.md)
 - [A restart forgot a pending sweep](restart-forgets-sweep.md)
@@ -453,11 +458,13 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A resumed import rewrote its rows after a deploy](resume-after-deploy-undoes-claims.md)
 - [The clients of a silent server got their next result after more than 2 s](resume-after-silent-servers.md)
 - [A resume ended a subscription whose function was removed](resume-ends-subscription.md)
+- [A resume on the same server ran its query again](resume-repeats-its-query.md)
 - [Resumed subscriptions were refused for load](resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](retry-timer-subscribes-after-close.md)
 - [The request id in a rewritten record of 9c81c87 expires unsent (open)](rewritten-id-expires-unsent.md)
 - [A rollback that was still scanning replaced a later build of 9c81c87](rollback-replaces-later-old-deploy.md)
 - [A route was chosen by one reading of a request, and its handler used another](routes-trusted-unchecked-input.md)
+- [A row was absent until the rewrite of a longer lifetime reached it](row-absent-during-extension.md)
 - [A write ignored a row's `toJSON`](row-to-json.md)
 - [The memory of runs is outside the budget of clients](run-memory-not-charged.md)
 - [Replacing the certificate authority fired a critical alert](runbook-fires-restart-alert.md)
@@ -492,6 +499,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [TypeScript results stay stale at a round trip of 1.1 s](slow-path-stays-stale.md)
 - [A slow reader got every old value, and was then dropped](slow-reader-dropped.md)
 - [One caller's costly re-runs delayed another caller's cheap one](slow-reruns-delay-bystander.md)
+- [A slow server kept its clients, since its pushes were rarely late](slow-server-is-never-late.md)
 - [A slow server kept its event streams, and shed its other clients too late](slow-server-keeps-clients.md)
 - [Slow `Stale` callbacks delay the marks of other subscriptions (open)](slow-stale-callbacks-delay-marks.md)
 - [A slow storage let a new mutation overtake the stored queue](slow-storage-reorders-queue.md)
@@ -512,6 +520,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An action that had run was reported as not started](started-action-reports-a-refusal.md)
 - [The starter page showed an old query error during an outage](starter-error-hides-outage.md)
 - [`status` did not say why an original and a copy formed no majority](status-hides-waiting-copy.md)
+- [A step of the clocks during a stop of all voters was followed (partly open)](step-during-stop-is-followed.md)
 - [A Go server that was stopped during a storage outage left the others paused](stop-during-outage-keeps-pause.md)
 - [A stopped server made its Go version current](stopped-go-server-becomes-current.md)
 - [A Go version that was stopped before its proposal replaced a later one](stopped-go-version-replaces-later.md)
@@ -532,6 +541,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A sweep missed the last writes of a period](sweep-misses-last-writes-of-a-period.md)
 - [10,000 tables could not be deployed](table-limit-unreachable.md)
 - [The test harness ordered ids and jobs randomly, and listed no recurring job](test-harness-order.md)
+- [Tests that depended on the schedule](tests-depend-on-the-schedule.md)
 - [An IP address set a file's decimal separator](text-cell-sets-decimal-separator.md)
 - [Behind a throttled link, the stale mark came after 2.1 to 3.1 s](throttled-link-late-stale.md)
 - [A query that kept throwing kept the cause of its first failure](thrown-detail-was-outdated.md)

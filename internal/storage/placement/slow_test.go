@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // newRoundTripModel returns a settled model whose stores all report roundTrip.
@@ -111,4 +114,24 @@ func TestOracleLeavesOnlyAStoreThatStaysMuchSlower(t *testing.T) {
 	m.settle()
 	require.EqualValues(t, 1, m.countLeaders()[system.LeaderStoreId])
 	require.Zero(t, m.copyCount)
+}
+
+func TestKnownIssueSlowVotersStayInTheSystemRegion(t *testing.T) {
+	m := newRoundTripModel(t, 30, 5*time.Millisecond)
+	system := m.view.Regions[0]
+	for index, s := range m.view.Stores {
+		if system.Region.HasVoter(s.Record.Id) && s.Record.Id != system.LeaderStoreId {
+			m.view.Stores[index].RoundTrip = 20 * time.Millisecond
+		}
+	}
+	for range 10 * slowOracleDelay / planInterval {
+		m.step()
+	}
+	slowStoreIDs := m.planner.slowStoreIDs
+	require.Len(t, slowStoreIDs, 2)
+	var violation error
+	if system.Region.HasVoter(slowStoreIDs[0]) && system.Region.HasVoter(slowStoreIDs[1]) {
+		violation = errors.New("every timestamp waits for a voter whose round trip is four times that of 28 other stores")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
