@@ -29,6 +29,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The first limits of a large cluster's commit rate](commit-rate.md)
 - [Contended mutations](contended-mutations.md)
 - [Any sign of a copy makes a store wait](copied-stores.md)
+- [The cost of the bug fixes in the steady workload](cost-of-the-fixes.md)
 - [A dashboard that shows the cluster, and knows when it is outdated](dashboard.md)
 - [Deltas and resume tokens](deltas-and-resume.md)
 - [Deltas of rows that repeat text](deltas-of-repeated-text.md)

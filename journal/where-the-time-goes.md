@@ -52,7 +52,7 @@ One run of 30 s. **A claim took 94 ms, and 369 ms at p99: 4.7 times the limit.**
 
 **The last machines were slower ones.** The last server had 0.6 times the work, and lost 3.0 cores to its host. The last store had 0.3 times the work, and lost 2.5.
 
-So the machines mostly waited. Six of the network's loaded round trips are about 42 ms: 22 ms above the limit are the machines'. The other 50 ms were ours, as was most of the p99. The journal had blamed the hosts for all of it.
+So the machines mostly waited. Six of the network's loaded round trips are about 42 ms, so at least 22 ms above the limit are the machines'. The other 50 ms are waits in our design, which slow machines lengthen. The stalls of collections were ours too, and the journal had blamed the hosts for them.
 
 A server was killed in another run, with 12% more commits. **The worst push took 6.8 s, and an answer 35 s.**
 
@@ -64,3 +64,109 @@ A server was killed in another run, with 12% more commits. **The worst push took
 
 The table ends at 4 s, since clients kept moving. In the first 5 s the median server computed on 2.8 cores, spent 1.8 in the kernel, lost 0.5 and had 2.2 idle, while 1.7 threads waited for a core. A healthy server ran 5,000 to 8,000 subscriptions a second.
 The slow answers were those of servers that stayed overloaded and kept their clients.
+
+## The changes
+
+| Change | Gain by itself |
+|---|---|
+| [Collections keep the idle cores](collector-cost.md#on-a-machine-of-its-own) | Mutations that queue for over 51 ms during collections: 1 to 13% of all, to 0 to 2% |
+| [No pacer](transport.md#the-pacer-is-removed) | 5 ms of a claim |
+| [Leaders avoid slow stores](slow-leaders.md) | 4 ms of a claim on quiet hosts; about 12 ms if the oracle's is slow |
+| [Reads of gaps, notices of conflicts, early timestamp requests](fleet-claim-waits.md) | A read in 70 to 85% of claims; 2 ms and 2 ms in the simulation. Not measured apart on the fleet |
+| [Slow servers shed](gradual-shedding.md), [stalled clients stay](stalled-clients.md) | On one machine only. No gain is shown on the fleet |
+| [Joins and loads in batches](resume-steps.md), [queries of lost sockets](detached-queries.md) | On one machine only. The fleet's servers are short of cores first |
+
+## After: c2f03708
+
+Both builds alternated on the same machines, whose hosts became busier meanwhile. The first run of the new build was fafa2ac0, whose oracle does not move. The round trip is the network's, from the median server.
+
+| In their order | Claim p50 / p99, ms | Round trip, ms | Any delivery, p99, ms | Late updates; refusals | The generators' lag, p99, ms |
+|---|---|---|---|---|---|
+| New | 77 / 373 | 9.2 | 487 | 0; 0 | 30 |
+| 135b38f5 | 100 / 322 | 11.0 | 737 | 0; 12 | 30 |
+| New | 100 / 557 | 13.4 | 1,532 | 1,751; 2,727 | 47 |
+| 135b38f5 | 105 / 457 | 14.5 | 1,090 | 9,427; 63 | 45 |
+| New | 74 / 356 | 9.3 | 442 | 0; 0 | 69 |
+| 135b38f5 | 104 / 1,507 | 11.3 | 2,130 | 30,626; 8,735 | 758 |
+
+**The median run takes 77 ms instead of 104, which is still 3.9 times the limit. The p99 shows no gain.** The new build also had shorter round trips, and I cannot say whether it caused them: a claim took 7.5 to 8.4 of them, against 7.3 to 9.2.
+So the gains that stand are those that were switched within one run. On quieter hosts, with a round trip of 5.4 ms, a build with most of the changes took 42 / 315 ms, and 38 in its seconds without the pacer. That run had no control.
+
+The last run of the new build:
+
+| Half / 90% / all of the machines, cores | Servers, of 8 | Stores, of 4 | Generators, of 4 |
+|---|---|---|---|
+| Computing | 2.15 / 2.38 / 2.68 | 0.43 / 0.57 / 0.90 | 0.50 / 0.63 / 0.65 |
+| Sending, and the rest of the kernel | 1.81 / 1.98 / 2.01 | 0.92 / 1.05 / 1.43 | 0.96 / 1.05 / 1.09 |
+| Of those two, the tunnel | 0.62 / 0.68 / 0.70 | 0.29 / 0.34 / 0.49 | 0.33 / 0.37 / 0.38 |
+| On disk | 0 | 0.18 / 0.21 / 0.28 | 0 |
+| Waiting for the host (stolen) | 1.03 / 2.50 / 3.50 | 0.65 / 2.01 / 2.58 | 0.58 / 2.01 / 2.27 |
+| Idle | 2.70 / 3.12 / 3.55 | 1.58 / 2.20 / 2.72 | 1.79 / 2.25 / 2.27 |
+| Threads that wait in the kernel for a core | 1.60 / 2.12 / 2.18 | 0.41 / 0.89 / 1.10 | 0.95 / 1.57 / 1.60 |
+| Packets a second, both ways | 52,000 / 56,300 / 57,100 | 9,200 / 11,400 / 31,000 | 14,100 / 14,500 / 14,600 |
+| The network's round trip, mean, ms | 9.3 / 16.6 / 19.8 | 4.7 / 8.9 / 15.7 | 4.3 / 13.9 / 17.9 |
+
+| Phase of a commit, ms | Typical, at most | Slowest 1%, at most | Mean on half / 90% / all of the machines |
+|---|---|---|---|
+| In the server's queue | 0.1 | 205 | 0.8 / 16.3 / 45.0 |
+| Run | 0.1 | 13 | 0.3 / 1.0 / 1.9 |
+| Commit, as the server sees it | 51 | 205 | 30.9 / 40.2 / 44.0 |
+| Locks | 0.1 | 3 | 0.2 / 0.4 / 7.3 |
+| Timestamp | 13 | 51 | 13.2 / 20.3 / 29.1 |
+| Replication | 6 | 51 | 5.9 / 14.1 / 37.4 |
+| Outcome, with several leaders | 6 | 102 | 10.1 / 23.4 / 32.1 |
+| A server fetches the value | 13 | 102 | 14.3 / 23.0 / 33.7 |
+| Re-run | 1.6 | 102 | 2.1 / 7.5 / 13.9 |
+| Write | 0.1 | 2 | 0.0 / 0.1 / 0.1 |
+
+The last were again slower machines: a server with 0.7 times the work that lost 2.2 cores, and a store with 0.7 times that lost 2.6.
+
+| Phase, s after a kill: half / 90% / all of the servers | 135b38f5 | New | The last, with the new build |
+|---|---|---|---|
+| Has the sockets | 0.46 / 1.95 / 1.95 | 0.29 / 2.42 / 2.42 | A fast server, which took 1.5 times the clients |
+| Has joined the subscriptions | 0.53 / 2.19 / 2.19 | 0.51 / 0.86 / 2.67 | The same |
+| Has run them | 3.28 / 3.70 / 3.70 | 2.54 / 3.50 / 3.69 | 2.3 of its threads waited for a core |
+
+These also end at 4 s. Meanwhile the median server of the new build computed on 3.0 cores, spent 1.6 in the kernel, lost 0.8 and had 1.6 idle, while 2.1 threads waited for a core.
+
+## Faults
+
+Cells are the worst push and the slowest answer, in seconds. The faults of a run were 14 to 22 s apart, so on busy hosts one had not ended before the next. The zone has 20 stores and 4 servers, and is cut off for 12 s.
+
+| Build; hosts | A server is killed | A server is paused | A zone | Late updates outside the period of faults |
+|---|---|---|---|---|
+| 135b38f5; busy | 6.8; 35 | 9.5; overlaps | | 84 |
+| af407ec1 with the first three changes; quiet | 2.7; 2.2 | | 12.3; 34 | 0 |
+| 0c542632; busy | 3.5; 5.5 | 4.9; 5.0 | 26.8; 36 | 3,047 |
+| c2f03708; the machines of the alternating runs | 7.8; 11 | 42.8; 51, into the next | 27; 29, until the traffic stopped | 69,096 |
+| 135b38f5; the same machines, next | 45; 79, into the next | Overlaps | 47; overlaps | 172,937 |
+
+The last two were late before any fault, by up to 7 and 11 s. In the first of them, a server that lost 4 cores had shed its clients, looked healthy while idle, and took 65 sockets in the two faults. It then ran only 400 to 1,900 subscriptions a second, and their first results waited up to 31 s.
+
+## Pushed further
+
+| Load, one run each | What happened |
+|---|---|
+| Twice the commits and churn, on quiet hosts | All 100,000 a second committed, with a claim of 87 / 651 ms. Two servers that lost 4 cores shed most clients; 557 late updates, 5,186 refusals |
+| All sockets reset, on quiet hosts | Worst push 4.2 s, and normal after 6 s |
+| A write that changes 200,000 different results | Last delivery 0.70 s, bystanders' p99 303 ms (159 without the herd). With c2f03708 on the busiest hosts: 1.16 s and 729 ms |
+| A claim under that herd, while a server is killed | Last delivery 4.3 s, bystanders' p99 1.3 s; 167,736 late updates in that whole run |
+| 340,000 sockets on 36 servers, with 34 generators (496d5054) | Claim 78 / 3,408 ms, 138,725 late updates. Two generators were out of CPU. Nine servers shed at once, which is now bounded |
+| The same with 50 generators (fb30a540) | Claim 72 / 2,408 ms, 67,660 late updates. One server's pushes were 3 s late, and the generators lagged by 274 ms at p99 |
+| Three stores of 1.7 GB with 8 MiB of cache, cold files and 8,000 disk operations a second | A store's kill cost 0.5 s with both builds. A kill of one of two servers of 4 cores cost 2.7 s before and 4.8 s after, on a slower machine with more subscriptions. No 200 GB store was run |
+
+Among the moved subscriptions of the hot runs, some resumes are reported as 10 to 21 s long, also in a run without a late update. I did not explain that.
+
+Other runs, at 135b38f5 with one setting changed: CUBIC instead of BBR, 95 / 385 ms; no pacer, 109 / 442; also half the threads on half of the nodes, 89 / 291; fixed processors in collections, 101 / 451. Two runs never started, since the benchmark waited for slow stores to lead.
+
+## What stands in the way
+
+| Row | Obstacle, and its measurement | Expected failure |
+|---|---|---|
+| Claim p50 of 40 ms | Any program's round trip from a loaded server takes 9 ms, so six of them and nothing else take over 40. Ours are the feed's poll, and a timestamp of 2.8 round trips of a store | `ValueWaitsForTheNextPollOfABusyFeed`, `SlowVotersStayInTheSystemRegion` |
+| Claim p99 of 150 ms | The network's own p99 is 26 to 102 ms for one round trip, and the generators lag by 30 to 69 ms. Two to five servers of twelve lose over 2 cores, and only one may shed | `ServerOnASlowLinkMovesItsClientsSlowly` |
+| 340,000 sockets | A socket costs 5 packets a second. A server's tunnel then carries 76,000, with a round trip of 13 ms. Heartbeats are a quarter of the writes, and the bound of 2 s needs them | `NearlyFullLinkStaysCongestedAfterALongStall` |
+| A server, a zone, the slowest answer | A server with a backlog gets 4.2 to 4.5 of its 8 cores: the host takes 1, and 2 threads wait in the kernel while 1.5 cores idle. Its steady load needs 2.7, and 1.5 times that after a zone | `MassResumeMissesItsDeadline` |
+| Bystanders of a hot write | Their p99 is 159 ms or more without the herd, for the reasons above | None |
+
+A server would gain most from fewer sleeps of its threads, since each wake-up waits in that kernel. The mutex of the storage client is the largest cause of them in a failover.
