@@ -39,4 +39,4 @@ The damaged-file sweeps and the power-loss tests pass unchanged. New tests tear 
 - Small frames are written twice, once as the pattern. A segment ends with up to 512 KiB of it.
 - The tail record is still written after every append, so the protection after a killed process is unchanged. After a power loss it may lack the last dozen appends.
   If the segment is then *also* replaced by its own earlier version from within those appends, only the peers notice, through the sync count.
-- The rule assumes that a power loss does not tear a sector, as the tail record already did. On a disk that does, a node refuses to start and is rebuilt from its peers.
+- The rule assumed that a power loss does not tear a sector. A [terminator after each frame](bugs/torn-sector.md) has since removed that assumption.

@@ -33,8 +33,10 @@ const (
 	inventoryName = "INVENTORY"
 	// tailName holds a storedTail, which follows the open segment of the write-ahead log in place of the inventory. It is
 	// overwritten after each sync of the segment, since a record that became durable first would make a torn frame look like
-	// damage. It is one sector. open_segment.go says when it is synced.
-	tailName = "INVENTORY-TAIL"
+	// damage. It is one sector with the record in each half, so a torn write leaves one whole record, either old or new.
+	// open_segment.go says when it is synced.
+	tailName        = "INVENTORY-TAIL"
+	tailRecordBytes = sectorBytes / 2
 	// copyMarkerName exists while Engine.IsCopy is true. It is empty, or holds a CopyState.
 	copyMarkerName = "UNVERIFIED-COPY"
 )
@@ -65,7 +67,8 @@ type storedInventory struct {
 type storedTail struct {
 	Name string `json:"name"`
 	filePrefix
-	FillEnd int64 `json:"fillEnd,omitempty"` // see openSegment
+	// FillEnd is that of openSegment. Releases that know no terminators read "fillEnd", and skip their check of the fill without it.
+	FillEnd int64 `json:"terminatedFillEnd,omitempty"`
 }
 
 // encodeRecord returns a line of JSON, and a line with its checksum.
@@ -80,15 +83,16 @@ func appendChecksum(line []byte) []byte {
 	return append(hex.AppendEncode(append(slices.Clip(line), '\n'), checksum[:]), '\n')
 }
 
-// encodeTail returns encodeRecord(tail), padded to one sector. It follows every append, so it uses no reflection. The name of a
+// encodeTail returns a sector with encodeRecord(tail) in each half. It follows every append, so it uses no reflection. The name of a
 // segment needs no escapes.
 func encodeTail(tail storedTail) []byte {
 	sector := bytes.Repeat([]byte{' '}, sectorBytes)
 	line := append(append(sector[:0], `{"name":"`...), tail.Name...)
 	line = strconv.AppendInt(append(line, `","bytes":`...), tail.ByteCount, 10)
 	line = strconv.AppendUint(append(line, `,"crc32c":`...), uint64(tail.Checksum), 10)
-	line = strconv.AppendInt(append(line, `,"fillEnd":`...), tail.FillEnd, 10)
+	line = strconv.AppendInt(append(line, `,"terminatedFillEnd":`...), tail.FillEnd, 10)
 	copy(sector, appendChecksum(append(line, '}')))
+	copy(sector[tailRecordBytes:], sector[:tailRecordBytes])
 	return sector
 }
 
@@ -189,11 +193,16 @@ func (v *inventory) useFile(name string, use func(vfs.File) error) error {
 func (v *inventory) readRecord(name string, record any) error {
 	return v.useFile(name, func(file vfs.File) error {
 		data, err := io.ReadAll(file)
-		if line, _, _ := bytes.Cut(data, []byte("\n")); err == nil && (!bytes.HasPrefix(data, appendChecksum(line)) || json.Unmarshal(line, record) != nil) {
-			return fmt.Errorf("%s is corrupt: it has no record with a valid checksum", v.getPath(name))
+		if err != nil || decodeRecord(data, record) || name == tailName && len(data) == sectorBytes && decodeRecord(data[tailRecordBytes:], record) {
+			return err
 		}
-		return err
+		return fmt.Errorf("%s is corrupt: it has no record with a valid checksum", v.getPath(name))
 	})
+}
+
+func decodeRecord(data []byte, record any) (isValid bool) {
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	return bytes.HasPrefix(data, appendChecksum(line)) && json.Unmarshal(line, record) == nil
 }
 
 // listNames returns the existing files that belong in the inventory.

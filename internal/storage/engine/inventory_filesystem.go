@@ -47,7 +47,7 @@ func (s inventoryFileSystem) wrapFile(path string, file vfs.File, err error) (vf
 		return &wrapped, nil
 	}
 	s.exitOnError(s.inventory.setEntry(name, filePrefix{}))
-	return &openSegment{inventoryFile: wrapped, fillSector: newFillSector(created.marker)}, nil
+	return &openSegment{inventoryFile: wrapped, marker: created.marker}, nil
 }
 
 func (s inventoryFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {

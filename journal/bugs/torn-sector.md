@@ -1,0 +1,13 @@
+# A torn sector kept a store from opening
+
+- **Found by** a review of the [design with one sync](../one-sync.md).
+- **Symptom.** A power loss that left a sector partly written made the node refuse to start, as if the file were damaged. One power cut could do that to a majority.
+- **Cause.** Two checks assumed atomic sectors. A frame counted as torn only if a whole sector still held the fill's pattern. And `INVENTORY-TAIL`, which is overwritten in place, had a single record.
+- **Fix.** Each frame is followed by an 8-byte terminator, which the next frame overwrites. An invalid frame is torn if 8 bytes of the pattern lie within it or its terminator, and no terminator precedes them.
+  The tail's sector has the record in each half, so a tear leaves one whole.
+- **Rejected.** Accepting the pattern at any offset, without a terminator: a damaged length then reaches the fill, and one missing last byte equals a damaged one.
+  Opening such a store as an unverified copy: a single node would lose an acknowledged commit without an error.
+- **Cost.** One more `pwrite` for each append, and fewer second syncs, since a frame may now end anywhere in a sector. The tail names its fill by a new key, so at the first start after an upgrade or a rollback
+  the frames above the tail record go unchecked. Those exist only after a power loss.
+- **Limit.** A hole of under 8 bytes with written bytes after it has too little of the pattern, and is refused as damage. That needs a disk that tears within a word and also writes out of order.
+- **Test.** `TestStoreOpensWithATornSector`, `TestFrameTornAtAnyByteIsAccepted`, `TestTailRecordTornAtAnyByteIsAccepted`, `TestDamageToAnyBytesOfAFrameIsNoTornWrite`.
