@@ -33,7 +33,7 @@ var runPool = sync.Pool{New: func() any { return new(run) }}
 func startRun(bound *program, call *function.Call, kind function.Kind) *run {
 	current := runPool.Get().(*run)
 	current.program, current.kind, current.call = bound, kind, *call
-	current.snapshot.start(call.Snapshot)
+	current.snapshot.start(call.Snapshot, call.RunTimeObserver)
 	current.call.Snapshot = &current.snapshot
 	current.session = table.Open(&current.call, kind)
 	return current

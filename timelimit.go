@@ -24,7 +24,8 @@ func (*boundFunction) GetTimeLimit() time.Duration { return timeLimit }
 // stalled region is no fault of the function, and table.MaxReadCount bounds the reads.
 type timedSnapshot struct {
 	inner         function.Snapshot
-	isArmed       atomic.Bool // the timer outlives a run, since arming it costs as much as several reads
+	observer      function.RunTimeObserver // may be nil
+	isArmed       atomic.Bool              // the timer outlives a run, since arming it costs as much as several reads
 	runCount      uint64
 	runNumber     atomic.Uint64 // 0 between runs
 	totalTime     atomic.Int64  // of all runs, as a time.Duration
@@ -35,8 +36,8 @@ type timedSnapshot struct {
 	timedRunNumber uint64
 }
 
-func (s *timedSnapshot) start(inner function.Snapshot) {
-	s.inner, s.unchargedTime = inner, time.Duration(s.totalTime.Load())
+func (s *timedSnapshot) start(inner function.Snapshot, observer function.RunTimeObserver) {
+	s.inner, s.observer, s.unchargedTime = inner, observer, time.Duration(s.totalTime.Load())
 	s.runCount++
 	s.runNumber.Store(s.runCount)
 	s.armTimer()
@@ -50,7 +51,7 @@ func (s *timedSnapshot) armTimer() {
 
 func (s *timedSnapshot) stop() {
 	s.runNumber.Store(0)
-	s.inner = nil
+	s.inner, s.observer = nil, nil
 }
 
 func (s *timedSnapshot) countTick() {
@@ -75,7 +76,11 @@ func (s *timedSnapshot) checkTimeLimit() (chargedTime time.Duration, err error) 
 var errTimeLimit = function.NewError(errorcode.FunctionTimeout, "the function ran longer than the limit of %v", timeLimit)
 
 func (s *timedSnapshot) endRead(chargedTime time.Duration) {
-	s.unchargedTime = time.Duration(s.totalTime.Load()) - chargedTime
+	unchargedTime := time.Duration(s.totalTime.Load()) - chargedTime
+	if unchargedTime != s.unchargedTime && s.observer != nil {
+		s.observer.ObserveRunTime(chargedTime)
+	}
+	s.unchargedTime = unchargedTime
 }
 
 func (s *timedSnapshot) Get(key []byte) ([]byte, error) {

@@ -188,6 +188,14 @@ func (s *Snapshot) RetainMemory(byteCount int) (release func(), _ error) {
 	return func() { memory.release(kept) }, nil
 }
 
+// HasMemoryReservation reports whether the run has reserved memory. It may be called concurrently with the run.
+func (s *Snapshot) HasMemoryReservation() bool {
+	memory := &s.cache.runMemory
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	return s.reservation.sequence != 0
+}
+
 func (s *Snapshot) extendReservation(totalBytes int) bool {
 	if !s.cache.runMemory.tryExtend(&s.reservation, totalBytes) {
 		// A run becomes exempt only after BeginBlocking, which may wait for an admission that the other waiters hold.

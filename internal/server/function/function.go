@@ -60,9 +60,10 @@ type Call struct {
 	Subquery      *Subquery     // nil unless another function has called this one
 	SubqueryCache SubqueryCache // may be nil
 	// Coroutine runs a Go function, which may call runtime.Goexit. If it is nil, the run starts a goroutine.
-	Coroutine *coroutine.Runner
-	Origin    Origin
-	Action    *ActionCall // nil unless the function has Effects
+	Coroutine       *coroutine.Runner
+	RunTimeObserver RunTimeObserver // may be nil
+	Origin          Origin
+	Action          *ActionCall // nil unless the function has Effects
 }
 
 // ClaimObserver learns of the claims that a run reads before the run has ended.

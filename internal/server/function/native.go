@@ -7,3 +7,9 @@ type Native interface {
 	// GetTimeLimit returns the running time after which the next read of a query or a mutation fails.
 	GetTimeLimit() time.Duration
 }
+
+// RunTimeObserver measures the running time of a run of a Native function, without seeing its reads.
+type RunTimeObserver interface {
+	// ObserveRunTime follows a read that took measurable time. runTime is what the run has spent outside reads.
+	ObserveRunTime(runTime time.Duration)
+}

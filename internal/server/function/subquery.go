@@ -9,6 +9,7 @@ import (
 
 // Subquery is a call of a query by another function, its parent, within the parent's snapshot.
 type Subquery struct {
+	Native    Native // nil unless the function is one
 	Name      string
 	Arguments []byte // canonical
 	Version   uint64 // of the function

@@ -4,26 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
-	"github.com/readset/readset/internal/server/cpuclock"
 	"github.com/readset/readset/internal/server/function"
-)
-
-const (
-	// watchInterval is how often a native run in progress is checked.
-	watchInterval = 100 * time.Millisecond
-	// abandonMargin is the time beyond its limit in which a native run can still fail at a read.
-	abandonMargin = time.Second
-	// maxYieldedCount bounds the workers of the pool that the abandoned runs of one function keep without a processor.
-	maxYieldedCount = 1024
+	"github.com/readset/readset/internal/server/watchdog"
 )
 
 // errAbandoned ends the transaction of a run whose attempt has continued without it.
@@ -38,18 +26,13 @@ type computation struct {
 	*Runner
 	ctx         context.Context       // ends with the timeout of the transaction
 	abandon     func(*function.Error) // see attempt.abandon
-	handleYield func()                // is called when checkRun frees the processor of the run
+	handleYield func()                // is called when the watchdog frees the processor of the run
 	// busyTime is the duration of the last run, with its waits for a processor but without its waits for storage.
 	busyTime       time.Duration
 	blockStartTime time.Time
 	snapshot       blockingSnapshot // of the last run
 	pausedTime     time.Duration    // of the last run once it had started: its waits for storage, and then for a processor
-
-	// workerMutex guards the fields below for checkRun.
-	workerMutex sync.Mutex
-	worker      *batch.Worker // nil unless a run is in progress
-	isReading   bool          // the run waits for storage
-	hasYielded  bool          // checkRun has given the run's processor to other work
+	blocker        cache.Blocker    // of the last run: its worker, or its watchdog
 }
 
 // blockingSnapshot is the snapshot of a transaction.
@@ -61,8 +44,8 @@ type blockingSnapshot interface {
 // functionState is what the runs of one function share.
 type functionState struct {
 	admissionState
-	flow           batch.Flow
-	abandonedCount atomic.Int64 // of runs in progress
+	flow      batch.Flow
+	runCounts watchdog.RunCounts
 }
 
 func (r *Runner) getFunctionState(functionName string) *functionState {
@@ -87,10 +70,12 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 			return
 		}
 		defer close(done)
-		c.setWorker(w)
-		defer c.setWorker(nil)
+		c.blocker = w
 		if native, isNative := callee.(function.Native); isNative {
-			defer time.AfterFunc(watchInterval, func() { c.watchNativeRun(state, native.GetTimeLimit(), done, abandoned) }).Stop()
+			watcher := &watchdog.Watchdog{Monitor: watchdog.ProcessMonitor{}, Owner: nativeRun{c, state, native.GetTimeLimit(), abandoned}}
+			watcher.BeginRun(w, native, &state.runCounts)
+			defer watcher.EndRun()
+			c.blocker, call.RunTimeObserver = watcher, watcher
 		}
 		call.Coroutine = &w.Coroutine
 		call.WallClock = c.GetTime()
@@ -122,85 +107,38 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 	}
 }
 
-// watchNativeRun sends the failure of a run once that is past its timeLimit without a read. It returns
-// when done is closed.
-func (c *computation) watchNativeRun(state *functionState, timeLimit time.Duration, done <-chan struct{}, abandoned chan<- *function.Error) {
-	var stopwatch cpuclock.Stopwatch
-	for runTime := time.Duration(0); runTime < timeLimit+abandonMargin; {
-		lap := min(stopwatch.TakeLap(), 2*watchInterval) // the process may have been paused
-		if c.checkRun(state) {
-			runTime += lap
-		}
-		if !waitForNextCheck(done, watchInterval) {
-			return
-		}
-	}
-	c.recordComputeTime(state, timeLimit)
-	state.abandonedCount.Add(1)
-	defer state.abandonedCount.Add(-1)
-	abandoned <- function.NewError(errorcode.FunctionTimeout, "the function ran longer than the limit of %v without a table call, and cannot be stopped", timeLimit)
-	for delay := watchInterval; waitForNextCheck(done, delay); delay = min(2*delay, maxSleep) {
-		c.checkRun(state)
-	}
+// nativeRun is the watchdog.Owner of one run.
+type nativeRun struct {
+	*computation
+	state     *functionState
+	timeLimit time.Duration
+	abandoned chan<- *function.Error
 }
 
-// waitForNextCheck reports false if done is closed first. Its jitter keeps two watchers from seeing each other as competitors.
-func waitForNextCheck(done <-chan struct{}, delay time.Duration) bool {
-	select {
-	case <-done:
-		return false
-	case <-time.After(delay/2 + rand.N(delay)):
-		return true
-	}
+// AbandonRun implements watchdog.Owner.
+func (r nativeRun) AbandonRun(failure *function.Error) {
+	r.recordComputeTime(r.state, r.timeLimit)
+	r.abandoned <- failure
 }
 
-// checkRun reports whether the run is in the code of its function. If that function has an abandoned run, it frees the processor of a
-// run that is certainly blocked, since no goroutine computes. A run that loops keeps its processor, so the pool's caps bound such runs.
-func (c *computation) checkRun(state *functionState) (isInFunction bool) {
-	abandonedCount := state.abandonedCount.Load()
-	c.workerMutex.Lock()
-	defer c.workerMutex.Unlock()
-	if c.worker == nil || c.isReading {
-		return false
-	}
-	if !c.hasYielded && abandonedCount > 0 && abandonedCount < maxYieldedCount && cpuclock.CountCompetitors() <= 0 {
-		c.hasYielded = true
-		c.worker.BeginBlocking()
-		c.handleYield()
-	}
+// PrepareYield implements watchdog.Owner.
+func (r nativeRun) PrepareYield() bool {
+	r.handleYield()
 	return true
-}
-
-// setWorker takes nil at the end of a run.
-func (c *computation) setWorker(worker *batch.Worker) {
-	c.workerMutex.Lock()
-	previous, hasYielded := c.worker, c.hasYielded
-	c.worker, c.hasYielded = worker, false
-	c.workerMutex.Unlock()
-	if hasYielded {
-		previous.EndBlocking()
-	}
 }
 
 // BeginBlocking implements cache.Blocker.
 func (c *computation) BeginBlocking() {
-	c.workerMutex.Lock()
-	defer c.workerMutex.Unlock()
-	if !c.hasYielded {
-		c.worker.BeginBlocking()
-	}
-	c.isReading, c.hasYielded, c.blockStartTime = true, false, time.Now()
+	c.blocker.BeginBlocking()
+	c.blockStartTime = time.Now()
 }
 
 // EndBlocking implements cache.Blocker.
 func (c *computation) EndBlocking() {
 	c.busyTime -= time.Since(c.blockStartTime)
-	c.worker.EndBlocking()
+	c.blocker.EndBlocking()
 	c.pausedTime += time.Since(c.blockStartTime)
 	if errors.Is(c.ctx.Err(), context.DeadlineExceeded) {
 		c.snapshot.Abort(errResumedTooLate)
 	}
-	c.workerMutex.Lock()
-	defer c.workerMutex.Unlock()
-	c.isReading = false
 }

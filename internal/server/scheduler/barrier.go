@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -74,11 +75,20 @@ func (b *barrierRun) RunJob(owner *batch.Worker) {
 	callee, arguments, err := s.resolveFunction(b.invocation, b.key.stamp)
 	var outcome function.Outcome
 	if err == nil {
-		startTime := s.host.Now()
-		outcome, err = s.getWorker(owner).runFunction(callee, arguments, b.identity, cache.Options{At: b.key.stamp, IsStalled: s.isStalled})
+		w, startTime := s.getWorker(owner), s.host.Now()
+		w.barrier = b
+		outcome, err = w.runFunction(&b.profile.runCounts, callee, arguments, b.identity, cache.Options{At: b.key.stamp, IsStalled: s.isStalled})
+		w.barrier = nil
 		s.metrics.recordRun(s.host.Now()-startTime, false)
 	}
-	waiters := b.recordOutcome(&outcome, err)
+	if !errors.Is(err, errAbandoned) {
+		b.finish(&outcome, err)
+	}
+}
+
+// finish resumes the groups that wait for the run.
+func (b *barrierRun) finish(outcome *function.Outcome, err error) {
+	s, waiters := b.scheduler, b.recordOutcome(outcome, err)
 	route := batch.Route{Class: batch.ChooseUpdateClass(len(waiters)), Cause: &s.deliveries}
 	for chunk := range slices.Chunk(waiters, fanOutChunkSize) {
 		s.pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {

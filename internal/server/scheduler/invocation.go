@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/runlog"
+	"github.com/readset/readset/internal/server/watchdog"
 )
 
 const maxClaimSetCount = 4
@@ -22,6 +23,7 @@ type profile struct {
 	meter          *runlog.Meter
 	templates      atomic.Pointer[[]readTemplate]
 	loadedRunCount atomic.Uint64 // of the first runs that have loaded keys
+	runCounts      watchdog.RunCounts
 	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.

@@ -2,64 +2,16 @@ package scheduler
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
-
-// nativeFunction implements function.Native, as a Go function does.
-type nativeFunction struct{ function.Function }
-
-func (nativeFunction) GetTimeLimit() time.Duration { return 5 * time.Second }
-
-// nativeCatalog makes every function of a catalog a nativeFunction.
-type nativeCatalog struct{ function.Catalog }
-
-type nativeProgram struct{ function.Program }
-
-func (c nativeCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
-	program, err := c.Catalog.GetProgram(at)
-	return nativeProgram{program}, err
-}
-
-func (p nativeProgram) FindFunction(name string) (function.Function, error) {
-	found, err := p.Program.FindFunction(name)
-	return nativeFunction{found}, err
-}
-
-// A query has one run at a time, and the time limit of a Go function acts only in a read.
-func TestKnownIssueBlockedGoQueryNeverRunsAgain(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		unblocked := make(chan struct{})
-		defer close(unblocked)
-		f.Scheduler.catalog = nativeCatalog{&f.catalog}
-		f.program["blocking"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			outcome, err := getValue(call)
-			if string(outcome.Value) == "block" {
-				<-unblocked
-			}
-			return outcome, err
-		}}
-		r := f.subscribe(newRequest("blocking", "a"))
-		r.requireEvents("")
-		f.write("a", "block")
-		f.write("a", "new")
-		sleepFor(time.Minute)
-		var violation error
-		if events := r.getEvents(); !slices.Contains(events, "new") {
-			violation = fmt.Errorf("a minute after the commit, the events are %q", events)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
 
 // The time of the next push belongs to the query, so a subscription that moves to another query gets the time of that query.
 func TestKnownIssueRegroupedSubscriptionGetsAnEarlyPush(t *testing.T) {

@@ -35,6 +35,7 @@ type refresh struct {
 	needsRun        bool
 	hasSubqueries   bool
 	claimNames      []string
+	abandoned       *abandonedRuns
 	isResolved      bool        // the frontiers of readSet have reached stamp
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
@@ -92,6 +93,12 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 // runQuery ends a refresh by a run. The run checks patched, unless that is zero. suspended is nil unless it repeats an attempt.
 func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments []byte, patched *patchedRun, suspended *firstRun) {
 	q := r.query
+	if suspended == nil {
+		if err := s.checkAbandonedRuns(r); err != nil {
+			s.failRefresh(r, err, nil)
+			return
+		}
+	}
 	r.functionVersion = callee.Version()
 	startTime := s.host.Now()
 	isStalled := s.isStalled
@@ -111,7 +118,7 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		w.needsPermit = r.class.IsNewWork() // such as the resumes of detached queries, whose rows may have left the cache
 	}
 	w.running = *r
-	outcome, err := w.runFunction(callee, arguments, r.identity, options)
+	outcome, err := w.runFunction(&q.profile.runCounts, callee, arguments, r.identity, options)
 	permit := w.permit
 	r.claimNames, w.running, w.permit, w.needsPermit = w.running.claimNames, refresh{}, batch.Permit{}, false
 	if errors.Is(err, cache.ErrNeedsLoad) {
@@ -120,6 +127,10 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		return
 	}
 	permit.Release(err == nil)
+	if errors.Is(err, errAbandoned) {
+		q.endAbandonedRun()
+		return
+	}
 	if err == nil {
 		err = kv.CheckValidity(s.store, w.snapshot.GetClock().ValidUntil)
 	}
@@ -172,6 +183,7 @@ func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 		hasSubqueries:   q.hasSubqueries,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
+		abandoned:       q.abandoned,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
 	if r.isProbe {

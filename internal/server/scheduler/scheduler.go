@@ -32,6 +32,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/interval"
 	"github.com/readset/readset/internal/server/runlog"
+	"github.com/readset/readset/internal/server/watchdog"
 )
 
 // Config holds the dependencies of a Scheduler. Registerer and Logger may be nil.
@@ -69,6 +70,7 @@ type Scheduler struct {
 	patchCheckInterval     uint64
 	initialPatchCheckCount uint64
 	runMonitor             *runlog.Monitor
+	cpuMonitor             watchdog.CPUMonitor
 	thrownLog              function.ThrownLog
 
 	metrics metrics
@@ -126,6 +128,7 @@ type Scheduler struct {
 func New(config Config) *Scheduler {
 	s := &Scheduler{
 		runMonitor:   config.Monitor,
+		cpuMonitor:   watchdog.ProcessMonitor{},
 		host:         config.Host,
 		store:        config.Store,
 		cache:        config.Cache,

@@ -77,7 +77,11 @@ func (w *worker) LoadOrRun(subquery *function.Subquery, identity function.Identi
 		}
 	} else {
 		var err error
+		isWatched := w.beginWatch(subquery.Native)
 		shared, err = w.runSubquery(key, identity, run)
+		if isWatched {
+			w.endWatch()
+		}
 		if err != nil || w.snapshot.Err() != nil || subquery.NestingError != nil || !shared.measureSize() {
 			return shared.outcome, err
 		}

@@ -9,11 +9,13 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/patch"
+	"github.com/readset/readset/internal/server/watchdog"
 )
 
 // worker is the memory that the runs of one batch.Worker reuse. It is the cache.Blocker of each.
 type worker struct {
-	running refresh // a copy of the refresh whose function runs, or zero
+	running refresh     // a copy of the refresh whose function runs, or zero
+	barrier *barrierRun // whose function runs, or nil
 	*batch.Worker
 	snapshot *cache.Snapshot
 	call     function.Call
@@ -26,7 +28,12 @@ type worker struct {
 	subqueries        *subqueryTable // of the Scheduler
 	preventRepetition func()         // of snapshot, bound once
 
+	watchdog watchdog.Watchdog
+
 	// Of the current run:
+	runCounts   *watchdog.RunCounts // of the query's function
+	isAbandoned bool
+	isWatched   bool
 	stamp       kv.Stamp
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
@@ -66,6 +73,7 @@ func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
 	if !isFound {
 		w = &worker{Worker: owner, snapshot: s.cache.NewSnapshot(), subqueries: &s.subqueries}
 		w.preventRepetition, owner.Scratch = w.snapshot.PreventRepetition, w
+		w.watchdog.Monitor, w.watchdog.Owner = s.cpuMonitor, w
 	}
 	return w
 }
@@ -75,27 +83,51 @@ func (w *worker) BeginBlocking() {
 	if w.needsPermit {
 		w.permit, w.needsPermit = w.AcquirePermit(), false
 	}
-	w.Worker.BeginBlocking()
+	if w.isWatched {
+		w.watchdog.BeginBlocking()
+	} else {
+		w.Worker.BeginBlocking()
+	}
 }
 
-// runFunction leaves the read set in w.snapshot, and the trace in the first frame.
-func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
+// EndBlocking implements cache.Blocker.
+func (w *worker) EndBlocking() {
+	if w.isWatched {
+		w.watchdog.EndBlocking()
+	} else {
+		w.Worker.EndBlocking()
+	}
+}
+
+// runFunction leaves the read set in w.snapshot, and the trace in the first frame. After errAbandoned, AbandonRun has ended the
+// work that the run was for.
+func (w *worker) runFunction(counts *watchdog.RunCounts, callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
-	w.stamp = options.At
+	w.stamp, w.runCounts, w.isAbandoned = options.At, counts, false
 	w.snapshot.Begin(options)
 	outermost := w.getFrame(0)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &outermost.recorder, Coroutine: &w.Coroutine, Origin: w.origin}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w, SubqueryCache: w, Recorder: &outermost.recorder, Coroutine: &w.Coroutine, RunTimeObserver: &w.watchdog, Origin: w.origin}
 	outermost.begin(w.snapshot)
+	native, _ := callee.(function.Native)
+	isWatched := w.beginWatch(native)
 	outcome, err := callee.Run(&w.call)
+	if isWatched {
+		w.endWatch()
+	}
 	outermost.recorder.End()
 	w.snapshot.End()
+	if w.isAbandoned {
+		return function.Outcome{}, errAbandoned
+	}
 	return outcome, cmp.Or(w.snapshot.Err(), err)
 }
 
 // ObserveClaim implements function.ClaimObserver. The members that disagree on the claim do not wait for the rest of the run.
 func (w *worker) ObserveClaim(name string) {
-	if r := &w.running; r.query != nil && !slices.Contains(r.claimNames, name) {
-		r.query.scheduler.regroupAfterFailure(r, []string{name})
-		r.claimNames = mergeClaimNames(r.claimNames, []string{name})
+	if r := &w.running; r.query != nil && !w.isAbandoned && !slices.Contains(r.claimNames, name) {
+		w.watchdog.CallUnlessAbandoned(func() {
+			r.query.scheduler.regroupAfterFailure(r, []string{name})
+			r.claimNames = mergeClaimNames(r.claimNames, []string{name})
+		})
 	}
 }

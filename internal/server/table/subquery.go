@@ -31,6 +31,7 @@ func (s *Session) RunQuery(program function.Program, name string, arguments []by
 		return nil, schema.NewRedactedError(err, "cannot run %q: args", name)
 	}
 	subquery := &function.Subquery{Name: name, Arguments: arguments, Version: callee.Version(), Parent: s.call.Subquery, Depth: 1, Writes: s.writes}
+	subquery.Native, _ = callee.(function.Native)
 	if subquery.Parent != nil {
 		subquery.Depth += subquery.Parent.Depth
 	}

@@ -1,0 +1,185 @@
+package scheduler
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/cpuclock"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/server/patch"
+)
+
+const nativeTimeLimit = 5 * time.Second
+
+// nativeFunction implements function.Native, as a Go function does.
+type nativeFunction struct{ function.Function }
+
+func (nativeFunction) GetTimeLimit() time.Duration { return nativeTimeLimit }
+
+// nativeCatalog makes every function of a catalog a nativeFunction.
+type nativeCatalog struct{ function.Catalog }
+
+type nativeProgram struct{ function.Program }
+
+func (c nativeCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
+	program, err := c.Catalog.GetProgram(at)
+	return nativeProgram{program}, err
+}
+
+func (p nativeProgram) FindFunction(name string) (function.Function, error) {
+	found, err := p.Program.FindFunction(name)
+	return nativeFunction{found}, err
+}
+
+// stuckFunction is the query "stuck", and the watchdog.CPUMonitor of its process. A run that reads a value with the prefix "block"
+// or "loop" does not return before releaseRuns. The monitor counts the second kind as computing.
+type stuckFunction struct {
+	blockedCount, loopingCount atomic.Int64
+	releaseRuns                func()
+}
+
+func (*stuckFunction) TakeLap(*cpuclock.Stopwatch) time.Duration { return 100 * time.Millisecond }
+
+func (s *stuckFunction) IsIdle() bool { return s.loopingCount.Load() == 0 }
+
+func runStuckFixture(t *testing.T, processorCount int, test func(t *testing.T, f *fixture, stuck *stuckFunction)) {
+	runFixtureOn(t, processorCount, func(t *testing.T, f *fixture) {
+		released := make(chan struct{})
+		stuck := &stuckFunction{releaseRuns: sync.OnceFunc(func() { close(released) })}
+		defer stuck.releaseRuns()
+		f.Scheduler.catalog, f.cpuMonitor = nativeCatalog{&f.catalog}, stuck
+		f.program["stuck"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			for prefix, count := range map[string]*atomic.Int64{"block": &stuck.blockedCount, "loop": &stuck.loopingCount} {
+				if strings.HasPrefix(string(outcome.Value), prefix) {
+					count.Add(1)
+					<-released
+					count.Add(-1)
+					call.ClaimObserver.ObserveClaim("sub")
+				}
+			}
+			return outcome, err
+		}}
+		test(t, f, stuck)
+	})
+}
+
+func TestBlockedGoQueryRunsAgain(t *testing.T) {
+	for value, processorCount := range map[string]int{"block": 2, "loop": 4} {
+		runStuckFixture(t, processorCount, func(_ *testing.T, f *fixture, stuck *stuckFunction) {
+			r := f.subscribe(newRequest("stuck", "a"))
+			r.requireEvents("")
+			f.write("a", value)
+			f.write("a", "new")
+			sleepFor(2 * nativeTimeLimit)
+			r.requireEvents("", "stale", "function_timeout", "new")
+			stuck.releaseRuns()
+			sleepFor(time.Second)
+			f.write("a", "last")
+			r.requireEvents("", "stale", "function_timeout", "new", "last")
+		})
+	}
+}
+
+func TestQueryWithABlockedGoSubqueryRunsAgain(t *testing.T) {
+	runStuckFixture(t, 2, func(_ *testing.T, f *fixture, _ *stuckFunction) {
+		f.Scheduler.catalog = &f.catalog // so the parent is not native
+		f.program["parent"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			subquery := &function.Subquery{Name: "stuck", Depth: 1, Native: nativeFunction{}}
+			return call.SubqueryCache.LoadOrRun(subquery, nil, func(*patch.Recorder) (function.Outcome, error) { return f.program["stuck"].Body(call) })
+		}}
+		r := f.subscribe(newRequest("parent", "a"))
+		f.write("a", "block")
+		f.write("a", "new")
+		sleepFor(2 * nativeTimeLimit)
+		r.requireEvents("", "stale", "function_timeout", "new")
+	})
+}
+
+func TestTimeInReadsDoesNotAbandonAGoQuery(t *testing.T) {
+	runStuckFixture(t, 2, func(_ *testing.T, f *fixture, _ *stuckFunction) {
+		f.program["reading"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			for range 20 {
+				time.Sleep(time.Second)
+				call.RunTimeObserver.ObserveRunTime(0)
+			}
+			return function.Outcome{Value: []byte("done")}, nil
+		}}
+		r := f.subscribe(newRequest("reading", "a"))
+		sleepFor(time.Minute)
+		r.requireEvents("stale", "done")
+	})
+}
+
+func TestBlockedFirstRunIsRetriedAtGrowingIntervals(t *testing.T) {
+	runStuckFixture(t, 2, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+		f.write("a", "block")
+		r := f.subscribe(newRequest("stuck", "a"))
+		sleepFor(10 * time.Minute)
+		r.requireEvents("stale", "function_timeout")
+		require.Less(t, stuck.blockedCount.Load(), int64(20))
+		f.subscribe(newRequest("stuck", "b")).requireEvents("")
+		f.write("a", "new")
+		sleepFor(2 * time.Minute)
+		r.requireEvents("stale", "function_timeout", "new")
+	})
+}
+
+func TestRetriesOfALoopingQueryLeaveProcessorsToOtherArguments(t *testing.T) {
+	for processorCount, expectedCount := range map[int]int64{2: 1, 4: 2, 32: 2} {
+		runStuckFixture(t, processorCount, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+			r := f.subscribe(newRequest("stuck", "a"))
+			f.write("a", "loop")
+			sleepFor(time.Minute)
+			require.EqualValues(t, 1, stuck.loopingCount.Load(), "its inputs are unchanged")
+			for index := range 6 {
+				f.write("a", "loop"+strconv.Itoa(index))
+				sleepFor(20 * time.Second)
+			}
+			require.Equal(t, expectedCount, stuck.loopingCount.Load())
+			other := f.subscribe(newRequest("stuck", "b"))
+			sleepFor(time.Second)
+			other.requireEvents("")
+			f.write("a", "new")
+			stuck.releaseRuns()
+			sleepFor(maxFailureDelay)
+			r.requireEvents("", "stale", "function_timeout", "new")
+		})
+	}
+}
+
+func TestWaitsForStorageDoNotAbandonAGoQuery(t *testing.T) {
+	runStuckFixture(t, 2, func(_ *testing.T, f *fixture, _ *stuckFunction) {
+		r := f.subscribe(newRequest("stuck", "a"))
+		f.write("b", "new")
+		f.store.readDelay.Store(int64(readTimeout - time.Second))
+		f.write("a", "->b")
+		sleepFor(readTimeout)
+		r.requireEvents("", "stale", "new")
+	})
+}
+
+func TestGroupSkipsABarrierWhoseRunBlocks(t *testing.T) {
+	runStuckFixture(t, 8, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+		group, r := f.subscribeGroup(newRequest("stuck", "a"), newRequest("get", "b"))
+		barrier := f.store.GetNewestStamp()
+		barrier.Timestamp = f.commit("a", "block")
+		run := &barrierRun{scheduler: f.Scheduler, key: barrierRunKey{stamp: barrier}, invocation: group.members[0].invocation, waiters: group.members[:1]}
+		group.mutex.Lock()
+		group.barrier, group.isRunning = barrier, true
+		group.mutex.Unlock()
+		f.pool.Add(run)
+		f.write("a", "new")
+		sleepFor(time.Minute)
+		require.Positive(t, stuck.blockedCount.Load())
+		require.Contains(t, r.getEvents(), "new|")
+	})
+}
