@@ -40,14 +40,38 @@ On one core of a shared machine, three alternating runs. An earlier set on a bus
 | `BenchmarkDispatch/loads:loadBoard` | 90, 90, 92 µs | 89, 90, 93 µs |
 | Loading a module of 1.4 MB, once on each server | 305, 309, 310 ms | 360, 361, 373 ms |
 
-## What remains
+## Programs with two meanings
 
-These have a valid twin even in the code, so any rule is wrong for one of the two.
+The analysis left mistakes that have a valid twin even in the code: `by.a || by.b` and `byName[view] || byName.open`, `(hasA && a) || (hasB && b)`, `either(a, b)`, and
+`q.eq(args.name, "north")` and `q.eq(user.role, "admin")`. No rule serves both. The first design kept the twins running, and so the mistakes selected wrong rows. Now the run fails, since an error
+that names the unambiguous spelling costs its reader a minute, and wrong rows may never be noticed.
 
-- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`), as in 7038974d. The probes refused the first, and the second in a filter without a field, together with their twins.
-  - `by.a || by.b`, `either(a, b)`, `(hasA && a) || (hasB && b)`, and `||` after a method that the graph does not follow, like `byName[view] || byName.open`.
-  - `q.eq(name, "north")` with a computed name, like `q.eq(user.role, "admin")`.
-  - `q.eq(args.name, args.value)` beside another field, like a comparison of two arguments.
-- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): a narrower range that is built but not chosen, like a dropped one; and `||` on what can only be a condition or a boolean literal, as in `alwaysBuilds(q) || true`, like `isNorth(q) || isCheap(q)`.
+| Form | Rule | Unambiguous spelling |
+|---|---|---|
+| `a \|\| b` as a value | Fails for a condition or a range on the left, wherever it was stored, unless `b` is a literal. A field fails at its first falsy value | `q.or(a, b)`, or `a ?? b` |
+| `field ?? literal` | Fails at the first row without a value | A filter on the row |
+| `a && b` as a value | Fails if both are expressions, and `b` does not contain `a` | `q.and(a, b)` |
+| `!a` as an operand of the builder | Fails | `q.not(a)` |
+| Two constants, of which the first is a string that names a field | Fails unless it is inside a `q.or` that reads a field, where `q.eq(role, "admin")` is common | `q.field(name)`, or `===` |
+| A narrower range that is built but not returned | Accepted if the flow graph leads from it to a `return` of the range function | |
 
-One case of `TestQueryThatWouldIgnoreAConditionFailsTheRun` compared a computed name with a literal. That is the second form above, so its value is now computed too.
+The first three need no flow graph: the compiler checks each such operator of the app whose result is kept. One of them costs 50 to 80 ns more, in three alternating runs of a loop on a shared machine.
+`BenchmarkDispatch/loads:loadBoard` showed no change beyond its noise (68, 94 and 71 µs before; 98, 81 and 70 after).
+
+| Option | Verdict |
+|---|---|
+| `\|\|` builds `q.or` | Silently changes the rows of every default |
+| Evaluate the right operand too, and fail only at a row where the two meanings differ | Runs code that JavaScript skips, and lets a program pass its tests and fail on later data |
+| Every test of an expression fails, as in SQLAlchemy | Refuses `list.filter(Boolean)` and `if (!condition)`, with which most dynamic filters are built |
+| Every comparison of two constants fails | Refuses `q.or(q.eq(args.state, "all"), ...)`, which the types allow and which is common |
+
+## What keeps JavaScript's meaning
+
+These are accepted, and the manual defines them. A programmer who means something else gets no error.
+
+- `if`, `?:`, `??` and `=== undefined` on a value that could also be something else ask whether there is an expression. So `coalesce(q.field("a"), q.field("b"))` with `??` in a helper chooses the first field for every row.
+- Inside a `q.or` that reads a field, a string from data is a constant, even if it names a field.
+
+A range that reaches the `return` only through a helper or a named property is still taken for a dropped one.
+
+Ten cases of `TestPredicateMayTestWhetherItHasAnExpression` were such twins, and now have the unambiguous spelling.

@@ -12,6 +12,9 @@ import (
 // builderMethods are those of FilterBuilder and of the builders of ranges.
 var builderMethods = strings.Fields("field eq neq lt lte gt gte and or not in contains near within search")
 
+// rangeSelectingMethods take a range function.
+var rangeSelectingMethods = strings.Fields("withIndex withAggregateIndex withGeoIndex withSearchIndex")
+
 // These match the source of a call from its opening parenthesis on.
 var (
 	firstLiteralPattern  = regexp.MustCompile("^\\(\\s*(?:\"[^\"]*\"|`[^`$]*`),")
@@ -35,11 +38,7 @@ func (i *instance) classifyConstant(arguments []quickjs.Value) (quickjs.Value, e
 		return quickjs.Undefined, nil
 	}
 	call := i.vm.GetSourceAtCall(moduleFileName)
-	switch {
-	case firstLiteralPattern.MatchString(call):
-	case secondLiteralPattern.MatchString(call):
-		return quickjs.Undefined, nil
-	case !arguments[1].IsInterned():
+	if !firstLiteralPattern.MatchString(call) && (secondLiteralPattern.MatchString(call) || !arguments[1].IsInterned()) {
 		return i.vm.NewString("doubtful").Disown(), nil
 	}
 	return i.vm.NewString("path").Disown(), nil

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // selectRows returns for each selection the ids of its rows as a JSON string, or the message of its error. The selections see these arguments.
@@ -92,11 +90,11 @@ func TestOperatorThatWouldMisreadAnExpressionFailsTheRun(t *testing.T) {
 func TestPredicateMayTestWhetherItHasAnExpression(t *testing.T) {
 	checkSelections(t, [][2]string{
 		{`filter((q) => { let condition; if (yes) condition = isNorth(q); if (!condition) condition = isCheap(q); return condition })`, `"ab"`},
-		{`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, `"ab"`},
-		{`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, `"ab"`},
-		{`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] || byName.rate })`, `"ab"`},
-		{`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? "north"))`, `"abc"`},
-		{`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), undefined))`, `"ac"`},
+		{`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition ?? isCheap(q) })`, `"ab"`},
+		{`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition ?? isCheap(q) })`, `"ab"`},
+		{`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] ?? byName.rate })`, `"ab"`},
+		{`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? value))`, `"abc"`},
+		{`filter((q) => q.eq(findTruck(q, yes) ?? q.field("depot"), undefined))`, `"ac"`},
 		{`filter((q) => { const truck = findTruck(q, yes); return truck === undefined ? isCheap(q) : q.eq(truck, "t1") })`, `"b"`},
 		{`filter((q) => ((field = q.field("depot")) => q.eq(field, "t1"))(q.field("truck")))`, `"b"`},
 		{`filter((q) => { const depot = q.field("depot"), chosen = yes ? q.field("truck") : depot; return q.eq(chosen, chosen === depot ? value : "t1") })`, `"b"`},
@@ -109,16 +107,16 @@ func TestPredicateMayTestWhetherItHasAnExpression(t *testing.T) {
 		{`filter((q) => [no ? isNorth(q) : undefined, isCheap(q)].reduce((all, next) => (all && next ? q.and(all, next) : all || next)))`, `"ac"`},
 		{`filter((q) => { const list = [], add = (condition) => condition && list.push(condition); add(isNorth(q)); return q.and(...list) })`, `"ab"`},
 		{`filter((q) => { const first = chooseCondition(q, yes); return first ? q.and(first, isCheap(q)) : isCheap(q) })`, `"a"`},
-		{`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`, `"ac"`},
+		{`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? value, undefined) })`, `"ac"`},
 		{`filter((q) => { const first = isNorth(q); return first && no ? q.and(first, isCheap(q)) : first })`, `"ab"`},
 		{`filter((q) => { const list = [isNorth(q)]; list.push(no && isCheap(q)); return list.reduce((a, b) => (a && b ? q.and(a, b) : a)) })`, `"ab"`},
-		{`filter((q) => { const list = [isNorth(q)]; list.push(yes ? isCheap(q) : null); return list.reduce((a, b) => (b && q.and(a, b)) || a) })`, `"a"`},
+		{`filter((q) => { const list = [isNorth(q)]; list.push(yes ? isCheap(q) : null); return list.reduce((a, b) => (b && q.and(a, b)) ?? a) })`, `"a"`},
 		{`filter((q) => { const by = { rate: q.field("rate"), truck: q.field("truck") }; return q.lt(by.rate, 2) })`, `"ac"`},
-		{`filter((q) => q.neq(name, "selected"))`, `"abc"`},
-		{`filter((q) => q.neq(["depot"][0], "selected"))`, `"abc"`},
+		{`filter((q) => q.or(q.neq(name, "selected"), isCheap(q)))`, `"abc"`},
+		{`filter((q) => q.or(q.and(q.neq(["depot"][0], "selected"), isNorth(q)), isCheap(q)))`, `"abc"`},
 		{`filter((q) => q.or(q.eq(name, value), isCheap(q)))`, `"ac"`},
 		{`filter((row) => ((number) => number.gt(1) || number.eq(0))({ gt: (bound) => row.rate > bound && {}, eq: () => false }))`, `"b"`},
-		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, `"c"`},
+		{`withIndex("by_depot", (q) => (yes ? q.eq("depot", "south") : undefined) ?? q.eq("depot", "north"))`, `"c"`},
 		{`withIndex("by_depot", (q) => { ["south"].forEach((depot) => (q = q.eq("depot", depot))); return q })`, `"c"`},
 		{`withIndex("by_depot", (q) => { const narrow = (depot) => (q = q.eq("depot", depot)); narrow("south"); return q })`, `"c"`},
 	})
@@ -133,34 +131,54 @@ func TestComparisonInAHelperFailsAtAnyRow(t *testing.T) {
 	require.ErrorContains(t, checkListQuery(t, app), "cannot read q.field()")
 }
 
-// Each differs only in its intent from a predicate of TestPredicateMayTestWhetherItHasAnExpression.
-func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
-	for selection, expected := range map[string]string{
-		`filter((q) => (yes && isNorth(q)) || (yes && isCheap(q)))`:                                 `"abc"`,
-		`filter((q) => q.eq(name, "north"))`:                                                        `"ab"`,
-		`filter((q) => q.and(q.eq(name, value), isCheap(q)))`:                                       `"a"`,
-		`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a || by.b })`:       `"abc"`,
-		`filter((q) => { const either = (a, b) => a || b; return either(isNorth(q), isCheap(q)) })`: `"abc"`,
-	} {
-		var violation error
-		if result := selectRows(t, selection)[0]; result[0] == '"' && result != expected {
-			violation = fmt.Errorf("%s selected the rows %s, expected %s or an error", selection, result, expected)
-		}
-		knownissue.ExpectFailure(t, violation)
-	}
+// Each would select other rows if the operator or the name applied to the row.
+func TestAmbiguousExpressionFailsTheRunWhereverItsOperandsWereStored(t *testing.T) {
+	const conditionRefusal, fieldRefusal, pathRefusal = "cannot read a condition", "cannot read q.field()", "the first names a field"
+	const stored = `const by = { a: isNorth(q), b: isCheap(q), truck: q.field("truck") }; `
+	checkSelections(t, [][2]string{
+		{`filter((q) => (yes && isNorth(q)) || (yes && isCheap(q)))`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return by.a || by.b })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return by.a || by.b || true })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return (by.a || by.b) ?? true })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `by.a ||= by.b; return by.a })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return q.or(by.a && by.b, q.not(by.a)) })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return q.or(by.a, !by.a && by.b) })`, conditionRefusal},
+		{`filter((q) => { ` + stored + `return q.eq(by.truck ?? "", "") })`, fieldRefusal},
+		{`filter((q) => { ` + stored + `return q.eq(by.truck || "", "") })`, fieldRefusal},
+		{`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), "north"))`, fieldRefusal},
+		{`filter((q) => { const either = (a, b) => a || b; return either(isNorth(q), isCheap(q)) })`, conditionRefusal},
+		{`filter((q) => { let any; for (const next of new Set([isNorth(q), isCheap(q)])) any = any || next; return any })`, conditionRefusal},
+		{`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, "?? for a default"},
+		{`filter((q) => q.eq(name, "north"))`, pathRefusal},
+		{`filter((q) => q.and(q.eq(name, value), isCheap(q)))`, pathRefusal},
+		{`filter((q) => q.and(q.or(q.eq(name, value), q.eq(name, "south")), isCheap(q)))`, pathRefusal},
+		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, "cannot join ranges"},
+		{`withIndex("by_depot", (q) => { const narrow = (range) => (yes ? range.eq("depot", "north") : range); narrow(q); return q })`, "drops a condition"},
+		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"); return q })`, "drops a condition"},
+	})
 }
 
-// Each differs only in its intent from a mistake of TestOperatorThatWouldMisreadAnExpressionFailsTheRun.
-func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
-	for _, result := range selectRows(t,
-		`filter((q) => chooseCondition(q, yes) || true)`,
-		`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), cheap = north.lt("rate", 2); return no ? cheap : north })`,
-		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`,
-	) {
-		var violation error
-		if result != `"ab"` {
-			violation = fmt.Errorf(`the result is %s, expected "ab"`, result)
-		}
-		knownissue.ExpectFailure(t, violation)
-	}
+func TestExpressionWithOneMeaningIsAccepted(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => chooseCondition(q, yes) || true)`, `"ab"`},
+		{`filter((q) => { const by = { a: isNorth(q) }; return by.a || by.b ? by.a : isCheap(q) })`, `"ab"`},
+		{`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a && by.b && q.and(by.a, q.not(by.b)) })`, `"b"`},
+		{`filter((q) => { const by = { a: isNorth(q) }, isMissing = !by.a; return isMissing ? isCheap(q) : by.a })`, `"ab"`},
+		{`filter((q) => q.and(q.neq(value, "all"), isCheap(q)))`, `"ac"`},
+		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), cheap = north.lt("rate", 2); return no ? cheap : north })`, `"ab"`},
+		{`withIndex("by_depot", (q) => { const cheap = q.eq("depot", "north").lt("rate", 2); if (no) return cheap; return q })`, `"abc"`},
+		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"); return { north, cheap: north.lt("rate", 2) }[value] })`, `"ab"`},
+	})
+}
+
+func TestCheckedLogicalOperatorsKeepTheirResults(t *testing.T) {
+	app := newTestApp(t, `class Box { constructor(value) { this.value = value } }
+		function* listValues(box) { try { for (const each of [box]) yield each && (yield each.value) } finally { yield "end" } }
+		export const run = query(async () => {
+			const [box, none] = [new Box(1), undefined], values = listValues(box), assigned = { a: box, b: none };
+			assigned.a &&= box.value; assigned.b ||= box;
+			return [box && box.value, none && none.value, box && (await box) && (none || box.value), (box || none).value, none ?? -1,
+				{ copy: box && box.value }, assigned, values.next().value, values.return().value];
+		});`)
+	require.JSONEq(t, `[1, null, 1, 1, -1, {"copy": 1}, {"a": 1, "b": {"value": 1}}, 1, "end"]`, app.requireValue("app:run", "{}"))
 }

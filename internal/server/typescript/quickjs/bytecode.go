@@ -90,6 +90,9 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 		a.rewriteFunction(groupCopies)
 		a.rewriteFunction(rewriteLiterals)
 	}
+	if a.vm.checkOperand != nil && a.hasOpcode[engine.EOP_dup] {
+		a.rewriteFunction(insertLogicalChecks) // after rewriteLiterals, whose patterns it would divide
+	}
 	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
 	}

@@ -21,6 +21,9 @@ const (
 	unionNode              // any of sources: a variable, the results of a function, or the value at a label
 	listNode               // an array literal, whose elements are sources
 	parameterNode          // any of sources, or what a caller passes
+	elementNode            // a computed property of subject
+	objectNode             // an object literal, whose values are arguments
+	negationNode           // the result of !
 )
 
 // flowNode stands for the values of an expression or a variable.
@@ -30,7 +33,8 @@ type flowNode struct {
 	subject   *flowNode
 	arguments []*flowNode
 	sources   []*flowNode
-	function  *flowFunction // of a functionNode
+	function  *flowFunction       // of a functionNode
+	position  instructionPosition // of a callNode or a negationNode
 
 	origins origins // see operands.go
 	targets []*flowNode
@@ -42,13 +46,16 @@ type flowFunction struct {
 	isReducer        bool // the function is a literal callback of reduce
 }
 
+type instructionPosition struct {
+	definition *engine.TJSFunctionDef
+	index      int
+}
+
 // operandSite is an instruction that tests or compares its operands, of which left may be nil.
 type operandSite struct {
-	definition  *engine.TJSFunctionDef
-	index       int
-	opcode      byte
-	followsDup  bool
-	left, right *flowNode
+	instructionPosition // of the dup of a logicalOperator, so that a check does not divide it
+	opcode              byte
+	left, right         *flowNode
 }
 
 type variableKey struct {
@@ -206,7 +213,7 @@ func (t *flowTracer) enterLabel(target label, hasBackwardJump bool) {
 }
 
 func isJump(opcode byte) bool {
-	return opcode == engine.EOP_goto || opcode == engine.EOP_if_false || opcode == engine.EOP_if_true
+	return opcode == engine.EOP_goto || isConditionalJump(opcode)
 }
 
 func (t *flowTracer) traceInstructions() {
@@ -218,17 +225,20 @@ func (t *flowTracer) traceInstructions() {
 			hasBackwardJump[current.getLabel()] = true
 		}
 	}
-	var previousOpcode byte
 	for index, current := range code {
 		opcode := current.getOpcode()
-		site := operandSite{definition: t.definition, index: index, opcode: opcode, followsDup: previousOpcode == engine.EOP_dup}
+		position := instructionPosition{t.definition, index}
+		site := operandSite{instructionPosition: position, opcode: opcode}
+		if _, exists := findLogicalOperator(code, max(index-1, 0), labelIndexes); exists && index > 0 {
+			site.index--
+		}
 		switch {
 		case opcode == engine.EOP_label:
 			t.enterLabel(current.getLabel(), hasBackwardJump[current.getLabel()])
 		case t.isUnreachable:
 			continue
 		case !t.traceSite(site):
-			t.traceValue(current)
+			t.traceValue(current, position)
 		}
 		if isJump(opcode) && labelIndexes[current.getLabel()] < index {
 			t.jumpBack(current.getLabel())
@@ -241,9 +251,6 @@ func (t *flowTracer) traceInstructions() {
 		case engine.EOP_catch, engine.EOP_gosub:
 			t.labelStacks[current.getLabel()] = nil
 		}
-		if opcode != engine.EOP_line_num {
-			previousOpcode = opcode
-		}
 	}
 }
 
@@ -252,7 +259,10 @@ func (t *flowTracer) traceSite(site operandSite) bool {
 	switch site.opcode {
 	case engine.EOP_if_false, engine.EOP_if_true:
 		site.right = t.pop()
-	case engine.EOP_lnot, engine.EOP_is_undefined_or_null:
+	case engine.EOP_lnot:
+		site.right = t.pop()
+		t.push(t.addNode(flowNode{nodeType: negationNode, position: site.instructionPosition}))
+	case engine.EOP_is_undefined_or_null:
 		site.right = t.pop()
 		t.push(t.unknown)
 	case engine.EOP_eq, engine.EOP_neq, engine.EOP_strict_eq, engine.EOP_strict_neq:
@@ -268,7 +278,7 @@ func (t *flowTracer) traceSite(site operandSite) bool {
 	return true
 }
 
-func (t *flowTracer) traceValue(current instruction) {
+func (t *flowTracer) traceValue(current instruction, position instructionPosition) {
 	getCount := func() int { return int(binary.NativeEndian.Uint16(current[1:])) }
 	getVariable := func(scopeOffset int) *flowNode {
 		return t.findVariable(current.getAtom(), int32(binary.NativeEndian.Uint16(current[scopeOffset:])))
@@ -309,12 +319,24 @@ func (t *flowTracer) traceValue(current instruction) {
 		if opcode == engine.EOP_call_method {
 			t.pop()
 		}
-		t.push(t.addNode(flowNode{nodeType: callNode, subject: callee, arguments: arguments}))
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: callee, arguments: arguments, position: position}))
 	case engine.EOP_apply: // a call with a spread argument
-		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popValues(3)[0]}))
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popValues(3)[0], position: position}))
 	case engine.EOP_perm3: // precedes the apply of a method
 		operands := t.popValues(3)
 		t.push(operands[1], operands[0], operands[2])
+	case engine.EOP_get_array_el:
+		t.push(t.addNode(flowNode{nodeType: elementNode, subject: t.popValues(2)[0]}))
+	case engine.EOP_object:
+		t.push(t.addNode(flowNode{nodeType: objectNode}))
+	case engine.EOP_define_field:
+		value, object := t.pop(), t.pop()
+		if object.nodeType != objectNode {
+			object = t.unknown
+		} else if value != t.unknown {
+			object.arguments = append(object.arguments, value)
+		}
+		t.push(object)
 	case engine.EOP_array_from:
 		t.push(t.addNode(flowNode{nodeType: listNode, sources: t.popValues(getCount())}))
 	case engine.EOP_return:

@@ -9,41 +9,56 @@ import (
 // JavaScript cannot overload &&, ||, ??, === or if, so an object that stands for a later value, such as the condition of a filter,
 // silently counts as true and as unequal to everything. A valid program also tests such objects, to learn whether it has one.
 // Compile tells the two apart by what else the operand could be: a test of what can only be such an object has a fixed outcome,
-// and so was meant for the later value. It adds a call of the OperandCheck before those instructions, and leaves all other code as it is.
+// and so was meant for the later value. It adds a call of the OperandCheck before those instructions. logical.go adds the calls that need no analysis.
 
 // OperandUse is what an instruction does with a value that may be the result of a builder method.
 type OperandUse uint32
 
-// The uses. The first four have an operand that can be nothing else.
+// The uses.
 const (
-	// UseInOr is the left operand of ||. It may also be a boolean literal.
+	// UseInOr is the left operand of a || whose result is kept.
 	UseInOr OperandUse = iota
-	// UseInTest is the condition of if, ?: or a loop, the left operand of &&, or the operand of !.
+	// UseInTest is a tested value that can be nothing else, or whose negation is passed to a builder method.
 	UseInTest
-	// UseInDefault is the left operand of ?? or ?.
+	// UseInDefault is the left operand of ?? or ?., if it can be nothing else or the right operand is a literal.
 	UseInDefault
-	// UseInComparison is an operand of ==, === or their negations, or of a switch.
+	// UseInComparison is an operand of ==, === or their negations, or of a switch, that can be nothing else.
 	UseInComparison
 	// UseInOpenComparison is UseInComparison for an operand that may also be something else.
 	UseInOpenComparison
+	// UseInOrWithLiteral is UseInOr with a literal as the right operand.
+	UseInOrWithLiteral
+	// UseInAnd is the left operand of a && whose result is kept.
+	UseInAnd
+	// UseAsAlternative is a result that the callback of a selecting method has built, and may return.
+	UseAsAlternative
 )
 
-// OperandCheck gets an object, and for a comparison the other operand. Its error is that of a HostFunction.
+func (use OperandUse) hasTwoOperands() bool {
+	return use == UseInComparison || use == UseInOpenComparison || use == UseInAnd
+}
+
+// OperandCheck gets an instance of a class, and for a comparison or && the other operand. Its error is that of a HostFunction.
 type OperandCheck func(use OperandUse, operand, other Value) error
 
 // operandWatch is the part of a VM that this file uses.
 type operandWatch struct {
-	builderMethods map[engine.TJSAtom]bool
-	checkOperand   OperandCheck
+	builderMethods, selectingMethods map[engine.TJSAtom]bool
+	checkOperand                     OperandCheck
 }
 
 // WatchBuilders makes later calls of Compile take each method with one of methodNames, of a parameter or of the result of a call, for
 // a builder method. check has to ignore the results of other methods with those names. Every VM that runs such code needs the same call.
-func (vm *VM) WatchBuilders(methodNames []string, check OperandCheck) {
-	vm.operandWatch = operandWatch{map[engine.TJSAtom]bool{}, check}
-	for _, name := range methodNames {
-		vm.builderMethods[engine.TJSAtom(vm.NewAtom(name))] = true
+// A method with one of selectingNames takes a callback that returns one of the results that it builds.
+func (vm *VM) WatchBuilders(methodNames, selectingNames []string, check OperandCheck) {
+	createSet := func(names []string) map[engine.TJSAtom]bool {
+		atoms := map[engine.TJSAtom]bool{}
+		for _, name := range names {
+			atoms[engine.TJSAtom(vm.NewAtom(name))] = true
+		}
+		return atoms
 	}
+	vm.operandWatch = operandWatch{createSet(methodNames), createSet(selectingNames), check}
 }
 
 // origins is a set of what the values of a flowNode may be. An array has the origins of its elements.
@@ -60,7 +75,7 @@ const (
 // operandAnalysis computes the origins of the nodes of a graph.
 type operandAnalysis struct {
 	*flowGraph
-	builderMethods                            map[engine.TJSAtom]bool
+	operandWatch
 	mapName, reduceName, pushName, namingName engine.TJSAtom
 }
 
@@ -70,21 +85,88 @@ func (vm *VM) findOperandUses(root *engine.TJSFunctionDef) map[*engine.TJSFuncti
 		return nil
 	}
 	getAtom := func(name string) engine.TJSAtom { return engine.TJSAtom(vm.NewAtom(name)) }
-	a := operandAnalysis{nil, vm.builderMethods, getAtom("map"), getAtom("reduce"), getAtom("push"), getAtom("__name")}
+	a := operandAnalysis{nil, vm.operandWatch, getAtom("map"), getAtom("reduce"), getAtom("push"), getAtom("__name")}
 	a.flowGraph = newFlowGraph(root, func(name engine.TJSAtom) bool {
-		return a.builderMethods[name] || name == a.mapName || name == a.reduceName || name == a.pushName
+		return a.builderMethods[name] || a.selectingMethods[name] || name == a.mapName || name == a.reduceName || name == a.pushName
 	})
 	a.computeOrigins()
 	uses := map[*engine.TJSFunctionDef]map[int]OperandUse{}
+	addUse := func(position instructionPosition, use OperandUse) {
+		if uses[position.definition] == nil {
+			uses[position.definition] = map[int]OperandUse{}
+		}
+		uses[position.definition][position.index] = use
+	}
 	for _, site := range a.sites {
 		if use, needsCheck := a.classifySite(site); needsCheck {
-			if uses[site.definition] == nil {
-				uses[site.definition] = map[int]OperandUse{}
-			}
-			uses[site.definition][site.index] = use
+			addUse(site.instructionPosition, use)
 		}
 	}
+	for _, negation := range a.findNegatedArguments() {
+		addUse(negation.position, UseInTest)
+	}
+	for _, call := range a.findAlternatives() {
+		addUse(call.position, UseAsAlternative)
+	}
 	return uses
+}
+
+// findReachable returns the nodes that listNext leads to from starts, and starts.
+func findReachable(starts []*flowNode, listNext func(*flowNode) []*flowNode) (reached []*flowNode) {
+	isVisited := map[*flowNode]bool{}
+	for pending := slices.Clone(starts); len(pending) > 0; pending = pending[1:] {
+		if node := pending[0]; !isVisited[node] {
+			isVisited[node], reached, pending = true, append(reached, node), append(pending, listNext(node)...)
+		}
+	}
+	return reached
+}
+
+func listSources(node *flowNode) []*flowNode { return node.sources }
+
+func isBuilderCall(node *flowNode) bool {
+	return node.nodeType == callNode && node.origins == builderOrigin
+}
+
+// findNegatedArguments returns the negations whose result may be an argument of a builder method.
+func (a *operandAnalysis) findNegatedArguments() []*flowNode {
+	var arguments []*flowNode
+	for _, node := range a.nodes {
+		if isBuilderCall(node) {
+			arguments = append(arguments, node.arguments...)
+		}
+	}
+	return slices.DeleteFunc(findReachable(arguments, listSources), func(node *flowNode) bool { return node.nodeType != negationNode })
+}
+
+// findAlternatives returns the calls of builder methods in the callbacks of selecting methods whose result the callback may return.
+func (a *operandAnalysis) findAlternatives() (calls []*flowNode) {
+	for _, node := range a.nodes {
+		if node.nodeType != callNode || node.subject.nodeType != memberNode || !a.selectingMethods[node.subject.name] || len(node.arguments) == 0 {
+			continue
+		}
+		callback := a.resolveNode(node.arguments[len(node.arguments)-1]).function
+		if callback == nil {
+			continue
+		}
+		for _, result := range findReachable([]*flowNode{callback.results}, listAlternatives) {
+			if isBuilderCall(result) && a.functions[result.position.definition] == callback {
+				calls = append(calls, result)
+			}
+		}
+	}
+	return calls
+}
+
+func listAlternatives(node *flowNode) []*flowNode {
+	switch node.nodeType {
+	case elementNode:
+		return []*flowNode{node.subject}
+	case objectNode:
+		return node.arguments
+	default:
+		return node.sources
+	}
 }
 
 // isNaming reports whether node is a call of the bundler's helper that sets the name of a function, and returns that function.
@@ -110,18 +192,14 @@ func (a *operandAnalysis) resolveNode(node *flowNode) *flowNode {
 
 // mayBeBuilder reports whether receiver may be a parameter or the result of a call.
 func mayBeBuilder(receiver *flowNode) bool {
-	isVisited := map[*flowNode]bool{receiver: true}
-	for pending := []*flowNode{receiver}; len(pending) > 0; pending = pending[1:] {
-		if pending[0].nodeType == parameterNode || pending[0].nodeType == callNode {
-			return true
+	isFound := false
+	findReachable([]*flowNode{receiver}, func(node *flowNode) []*flowNode {
+		if isFound = isFound || node.nodeType == parameterNode || node.nodeType == callNode; isFound {
+			return nil
 		}
-		for _, source := range pending[0].sources {
-			if !isVisited[source] {
-				isVisited[source], pending = true, append(pending, source)
-			}
-		}
-	}
-	return false
+		return node.sources
+	})
+	return isFound
 }
 
 // connectCall adds the origins and the sources that call gives to itself and to the parameters of a function.
@@ -162,7 +240,7 @@ func (a *operandAnalysis) computeOrigins() {
 			a.connectCall(node)
 		case booleanNode:
 			node.origins = defensiveOrigin
-		case functionNode, memberNode:
+		case functionNode, memberNode, elementNode, objectNode, negationNode:
 			node.origins = otherOrigin
 		default:
 		}
@@ -198,7 +276,6 @@ func (a *operandAnalysis) classifySite(site operandSite) (_ OperandUse, needsChe
 	if site.left != nil && (site.left.origins == builderOrigin || operand&builderOrigin == 0) {
 		operand = site.left.origins
 	}
-	isOnlyBuilt := operand&otherOrigin == 0
 	switch {
 	case operand&builderOrigin == 0:
 		return 0, false
@@ -207,9 +284,7 @@ func (a *operandAnalysis) classifySite(site operandSite) (_ OperandUse, needsChe
 	case site.left != nil:
 		return UseInOpenComparison, true
 	case site.opcode == engine.EOP_is_undefined_or_null:
-		return UseInDefault, isOnlyBuilt
-	case site.followsDup && site.opcode == engine.EOP_if_true:
-		return UseInOr, isOnlyBuilt
+		return UseInDefault, operand&otherOrigin == 0
 	}
 	return UseInTest, operand == builderOrigin
 }
@@ -221,23 +296,33 @@ const firstOperandOperation = 1 << 8
 func insertOperandChecks(output *assembler, code []instruction) {
 	uses := output.operandUses[output.function]
 	for index, current := range code {
-		if use, needsCheck := uses[index]; needsCheck {
-			if use == UseInComparison || use == UseInOpenComparison {
-				output.emit(engine.EOP_dup2)
-			} else {
-				output.emit(engine.EOP_dup, engine.EOP_undefined)
-			}
-			output.emitHookCall(firstOperandOperation+uint32(use), 2)
-			output.emit(engine.EOP_drop)
+		use, needsCheck := uses[index]
+		if needsCheck && use != UseAsAlternative {
+			output.emitOperandCheck(use)
 		}
 		output.copyInstruction(current)
+		if needsCheck && use == UseAsAlternative {
+			output.emitOperandCheck(use)
+		}
 	}
 }
 
-// checkOperands passes each of the two operands that is an object to the OperandCheck.
+// emitOperandCheck leaves the stack as it is.
+func (a *assembler) emitOperandCheck(use OperandUse) {
+	if use.hasTwoOperands() {
+		a.emit(engine.EOP_dup2)
+	} else {
+		a.emit(engine.EOP_dup, engine.EOP_undefined)
+	}
+	a.emitHookCall(firstOperandOperation+uint32(use), 2)
+	a.emit(engine.EOP_drop)
+}
+
+// checkOperands passes each of the two operands that is an instance of a class to the OperandCheck.
 func (vm *VM) checkOperands(use OperandUse, operands []Value) error {
 	for index, operand := range operands {
-		if operand.tag != engine.EJS_TAG_OBJECT {
+		if !operand.hasClass(engine.EJS_CLASS_OBJECT) || use == UseInAnd && index > 0 ||
+			at[engine.TJSShape](operand.getShape()).Fproto == vm.getClassPrototype(engine.EJS_CLASS_OBJECT).getAddress() {
 			continue
 		}
 		if err := vm.checkOperand(use, operand, operands[1-index]); err != nil {

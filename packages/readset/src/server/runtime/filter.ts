@@ -26,8 +26,9 @@ function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unkn
   const build = new ExpressionBuild(paths);
   const expression = build.callPredicate(predicate);
   if (!(expression instanceof RowExpression)) return undefined;
-  const { expressions, doubtfulComparison } = build;
-  if (doubtfulComparison && !expressions.some(({ isField }) => isField)) refusePathComparison(doubtfulComparison);
+  const { expressions, hasDoubtfulComparison } = build;
+  const doubtfulComparison = hasDoubtfulComparison && expression.findDoubtfulComparison();
+  if (doubtfulComparison) refusePathComparison(doubtfulComparison);
   if (expressions.some(({ isUsed }) => !isUsed) && dependsOnUnused(predicate, build, () => false))
     refuseTestedCondition();
   const checkedFields = expressions.filter(({ isField, isUsed, assumptions }) => isField && (!isUsed || assumptions));

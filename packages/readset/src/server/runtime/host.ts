@@ -24,7 +24,7 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   checkFieldPath(table: string, path: string): void;
   /**
    * Tells whether `text`, the first of two constants that the innermost running call in the app's code compares, is meant as the
-   * path of a field of `table`. The result is "doubtful" if only a filter without any field would be a mistake.
+   * path of a field of `table`. The result is "doubtful" if it may also be data that happens to equal such a path.
    */
   classifyConstant(table: string, text: string): "path" | "doubtful" | undefined;
   take(selection: Selection, rowCount: number): Promise<any[]>;

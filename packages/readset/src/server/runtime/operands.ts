@@ -8,6 +8,9 @@ export const USE_IN_TEST = 1;
 export const USE_IN_DEFAULT = 2;
 export const USE_IN_COMPARISON = 3;
 export const USE_IN_OPEN_COMPARISON = 4;
+export const USE_IN_OR_WITH_LITERAL = 5;
+export const USE_IN_AND = 6;
+export const USE_AS_ALTERNATIVE = 7;
 
 export function refuseFieldOperator(): never {
   return refuse(
@@ -16,5 +19,7 @@ export function refuseFieldOperator(): never {
 }
 
 export function refuseTestedCondition(): never {
-  return refuse("filter: &&, ||, !, ===, ?: and if cannot read a condition; use q.and(), q.or() and q.not()");
+  return refuse(
+    "filter: &&, ||, !, ===, ?: and if cannot read a condition; use q.and(), q.or() and q.not(), or ?? for a default",
+  );
 }

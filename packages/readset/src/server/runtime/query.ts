@@ -5,12 +5,14 @@ import type { PaginationOptions } from "../pagination.js";
 import { RowExpression } from "./expression.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
-import { USE_IN_OR } from "./operands.js";
+import { USE_AS_ALTERNATIVE, USE_IN_OR } from "./operands.js";
 
 const CLOSED_CURSOR = -1;
 
 /** The conditions of the ranges that the running range functions have made. */
 const builtRanges: Conditions[] = [];
+/** The conditions among those that the code of a range function can return, and their parents. */
+const alternativeRanges: Conditions[] = [];
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
@@ -74,14 +76,18 @@ const WHOLE_INDEX = new RangeConditions([]);
 /** Fails the run if `use`, an operator of JavaScript, would ignore what `operand` stands for. */
 export function checkOperand(use: number, operand: object, other: unknown): void {
   if (operand instanceof RowExpression) operand.checkUse(use, other);
-  if (operand instanceof RangeConditions && use === USE_IN_OR) {
-    refuse("a range function drops a condition; || cannot join ranges, so write q.in(...)");
+  if (!(operand instanceof RangeConditions)) return;
+  if (use === USE_IN_OR) {
+    refuse("a range function drops a condition; || cannot join ranges, so write q.in(...), or ?? for a default");
+  } else if (use === USE_AS_ALTERNATIVE) {
+    for (let range: any = operand.conditions; range.length > 0; range = range[0]) alternativeRanges.push(range);
   }
 }
 
 /** Reports whether an unused condition could have been added to `result`, or else is an alternative that was not chosen. */
-function isDroppedCondition([parent, operator, field]: any, result: any): boolean {
-  if (parent === result) return true;
+function isDroppedCondition(unused: any, result: any): boolean {
+  const [parent, operator, field] = unused;
+  if (parent === result) return !alternativeRanges.includes(unused);
   let sibling = result;
   while (sibling !== undefined && sibling[0] !== parent) sibling = sibling[0];
   if (sibling === undefined) return false;
@@ -112,6 +118,7 @@ function selectIndex(
   if (extra !== undefined) refuseExtraArguments(caller, [extra]);
   if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError(`${caller}() can be called only once per query`);
   const earlierCount = builtRanges.length;
+  const earlierAlternativeCount = alternativeRanges.length;
   const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
   if (conditions === undefined) throw new TypeError(`the range function of ${caller}() must return its range`);
   let rest: any = conditions;
@@ -128,6 +135,7 @@ function selectIndex(
       (unusedParents ??= []).push(built![0]);
     }
   }
+  alternativeRanges.length = earlierAlternativeCount;
   if (unusedIndexes && hasTestedRange(range!, unusedIndexes)) {
     refuse(`the range function of ${caller}() drops a condition; && cannot join ranges, so write q.gte(...).lt(...)`);
   }
