@@ -158,7 +158,7 @@ func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobCh
 		}()
 		return body(snapshot, at)
 	})
-	call.FailsIfBlocked = true
+	call.FailsIfBlocked, call.RunsFunction = true, true
 	return call.Commit(timeout)
 }
 

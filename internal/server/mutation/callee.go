@@ -35,6 +35,9 @@ func (i *invocation) checkReplySize(outcome *function.Outcome) error {
 }
 
 func (i *invocation) measureRun(call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {
+	if i.skipFailure != nil {
+		return function.Outcome{}, i.skipFailure
+	}
 	clock, meter := i.executor.transactor.host, i.executor.getClass(i.request.Function).meter
 	call.Origin = function.Origin{Logger: meter.GetLogger(), Function: i.request.Function, RequestID: &i.request.ID}
 	startTime := clock.Now()

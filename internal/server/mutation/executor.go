@@ -170,7 +170,8 @@ type invocation struct {
 	record         record   // of the last run
 	claimsRead     []string // by the last run
 	hasRun         bool
-	isCharged      bool // the last run writes the caller's rate limit, even if it has thrown
+	isCharged      bool            // the last run writes the caller's rate limit, even if it has thrown
+	skipFailure    *function.Error // see operation.skipFunction
 }
 
 func (i *invocation) resolveFunction(at kv.Stamp) error {

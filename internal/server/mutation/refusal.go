@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -37,6 +38,14 @@ var errUnconfirmed = errors.New("old data may have caused the error of the run")
 // buildRefusal returns the attempt that confirms the refusal of the only member. runError wraps refusal.
 func (x *transaction) buildRefusal(refusal *function.Error, runError error, snapshot *cache.Snapshot) (*kv.Transaction, error) {
 	only := x.members[0]
+	if only.hasUnstoredCharge() && refusal.Code != errorcode.Internal && x.getTimeout() > 0 {
+		// The reads of the run may be too large to validate, so a fresh stamp confirms the error. The next attempt stores it with the charge.
+		if x.isStampFresh {
+			only.skipFunction(refusal)
+		}
+		x.isConfirmation = true
+		return nil, errUnconfirmed
+	}
 	only.request.Reply = only.encodeRefusal(refusal)
 	if only.request.Reply == nil {
 		return nil, runError
@@ -88,6 +97,12 @@ func (e *execution) encodeRefusal(refusal *function.Error) []byte {
 	truncated.Message = truncated.Message[:min(len(truncated.Message), maxRefusalMessageBytes)]
 	stored.failure = &truncated
 	return stored.encode()
+}
+
+func (e *execution) skipFunction(failure *function.Error) { e.skipFailure = failure }
+
+func (e *execution) hasUnstoredCharge() bool {
+	return e.isCharged && e.callee != nil && e.skipFailure == nil
 }
 
 // needsRecord also holds once the caller has got a retryable error, which tells it the request's id.

@@ -14,7 +14,6 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // addFailingMutation adds "follow", which returns the value of key "a". It times out on the value "cycle", and voids its
@@ -135,26 +134,31 @@ func TestStalledMutationRunsAgainOnlyOnceForChangesOfItsReads(t *testing.T) {
 	})
 }
 
-func TestKnownIssueMutationThatExceedsTheTransactionLimitIsNotCharged(t *testing.T) {
+func TestMutationThatExceedsTheTransactionLimitIsCharged(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		large := &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (outcome function.Outcome, err error) {
-			for index := range 24 {
-				outcome.Writes = append(outcome.Writes, kv.Pair{Key: fmt.Append(nil, "written", index), Value: make([]byte, 1<<20)})
-			}
-			for index := 0; index < 1200 && err == nil; index++ {
-				_, err = call.Snapshot.Get(fmt.Appendf(nil, "read%8000d", index))
-			}
-			return outcome, err
-		}}
-		large.RateLimit = &function.RateLimit{Count: 1, Period: time.Hour}
-		f.catalog.SetProgram(0, functiontest.Program{"large": large})
-		f.requireFailure(t, newRequest("large", ""), errorcode.LimitExceeded)
-		_, err := f.Execute(newRequest("large", ""), testTimeout)
-		require.Error(t, err)
-		if function.ToError(err).Code == errorcode.RateLimited {
-			err = nil
+		program := functiontest.Program{}
+		for name, size := range map[string]struct{ writeCount, readCount int }{"both": {24, 1200}, "reads": {0, 4400}} {
+			program[name] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (outcome function.Outcome, err error) {
+				for index := range size.writeCount {
+					outcome.Writes = append(outcome.Writes, kv.Pair{Key: fmt.Append(nil, "written", index), Value: make([]byte, 1<<20)})
+				}
+				for index := 0; index < size.readCount && err == nil; index++ {
+					_, err = call.Snapshot.Get(fmt.Appendf(nil, "read%8000d", index))
+				}
+				return outcome, err
+			}}
+			program[name].RateLimit = &function.RateLimit{Count: 1, Period: time.Hour}
 		}
-		knownissue.ExpectFailure(t, err)
+		f.catalog.SetProgram(0, program)
+		for name := range program {
+			request := newRequest(name, "")
+			for range 2 { // the retry gets the stored error
+				reply, err := f.Execute(request, testTimeout)
+				require.NoError(t, err)
+				require.Equal(t, errorcode.LimitExceeded, reply.Thrown.Code)
+			}
+			f.requireFailure(t, newRequest(name, ""), errorcode.RateLimited)
+		}
 	})
 }
 

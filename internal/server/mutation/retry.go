@@ -44,6 +44,11 @@ func (x *transaction) retryAfter(err error) {
 		m.isOutcomeUnknown = m.isOutcomeUnknown || decision.isOutcomeUnknown
 		m.failureCount++
 	}
+	if len(x.members) == 1 && errors.Is(failure.err, kv.ErrTooLate) {
+		if isLast := x.members[0].recordLateAttempt(failure.now); isLast {
+			decision.plan.backoff = backoff{}
+		}
+	}
 	x.applyMemberAction(decision.members, err)
 	if decision.transfersKeys {
 		x.transferKeys()

@@ -47,6 +47,8 @@ func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked b
 type Call[Result any] struct {
 	// FailsIfBlocked selects the behavior of TryTransact.
 	FailsIfBlocked bool
+	// RunsFunction means that the body runs a function of the app, which gets a final error if it is always late; see lateness.go.
+	RunsFunction bool
 
 	transactor       *Transactor
 	body             ResultBody[Result]
@@ -78,7 +80,7 @@ func (c *Call[Result]) Commit(timeout time.Duration) (result Result, _ error) {
 		binary.LittleEndian.PutUint64(c.request.Hash[8:], t.host.Uint64())
 	}
 	only.request = c.request
-	committed, err := t.commitMember(only, stamp, func(snapshot function.Snapshot, at kv.Stamp) (reply []byte, writes []kv.Pair, err error) {
+	committed, err := t.commitMember(only, stamp, c.RunsFunction, func(snapshot function.Snapshot, at kv.Stamp) (reply []byte, writes []kv.Pair, err error) {
 		result, writes, err = c.body(snapshot, at)
 		c.results = append(c.results, result)
 		return binary.AppendUvarint(nil, uint64(len(c.results)-1)), writes, err
@@ -94,13 +96,13 @@ func (c *Call[Result]) Commit(timeout time.Duration) (result Result, _ error) {
 // TransactRequest is Transact for a request that other servers may receive too, and whose first run is at the stamp at. The result
 // of body is stored as the reply of request. It returns the reply of the one run, on any server, that has committed.
 func (t *Transactor) TransactRequest(request kv.Request, at kv.Stamp, timeout time.Duration, body ResultBody[[]byte]) ([]byte, error) {
-	committed, err := t.commitMember(&member{request: request, deadline: t.host.Now() + timeout}, at, body)
+	committed, err := t.commitMember(&member{request: request, deadline: t.host.Now() + timeout}, at, false, body)
 	return committed.Reply, err
 }
 
 // commitMember returns a record of which only Timestamp and Reply are certain to be set.
-func (t *Transactor) commitMember(only *member, stamp kv.Stamp, body ResultBody[[]byte]) (kv.CommittedRequest, error) {
-	call := &transactCall{body: body, signal: t.host.NewSignal()}
+func (t *Transactor) commitMember(only *member, stamp kv.Stamp, runsFunction bool, body ResultBody[[]byte]) (kv.CommittedRequest, error) {
+	call := &transactCall{body: body, runsFunction: runsFunction, signal: t.host.NewSignal()}
 	only.operation, only.isBatchingDisabled, only.priority = call, true, t.newPriority()
 	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp}
 	for isDone := false; !isDone; isDone = call.isDone {
@@ -119,26 +121,38 @@ func (t *Transactor) commitMember(only *member, stamp kv.Stamp, body ResultBody[
 
 // transactCall is the operation of one call of commitMember. Its member never changes its transaction.
 type transactCall struct {
-	body      ResultBody[[]byte]
-	signal    host.Signal // wakes the calling task for another run, or once isDone
-	lastReply []byte
-	isDone    bool
-	committed kv.CommittedRequest
-	err       error
+	body         ResultBody[[]byte]
+	signal       host.Signal // wakes the calling task for another run, or once isDone
+	runsFunction bool
+	skipFailure  *function.Error
+	lastReply    []byte
+	isDone       bool
+	committed    kv.CommittedRequest
+	err          error
 }
 
 func (c *transactCall) scheduleRun(*transaction) { c.signal.Notify() }
 
 func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *batch.Worker) (writes []kv.Pair, reply []byte, err error) {
+	if c.skipFailure != nil {
+		return nil, nil, c.skipFailure
+	}
 	c.lastReply, writes, err = c.body(snapshot, at)
 	return writes, c.lastReply, err
 }
 
 func (*transactCall) encodeRefusal(*function.Error) []byte       { return nil }
+func (*transactCall) hasUnstoredCharge() bool                    { return false }
 func (*transactCall) needsRecord() bool                          { return true }
 func (*transactCall) observeFailure(attemptFailure)              {}
 func (*transactCall) observeWait(*kv.Transaction, time.Duration) {}
 func (*transactCall) setGrouped(bool)                            {}
+
+func (c *transactCall) skipFunction(failure *function.Error) {
+	if c.runsFunction {
+		c.skipFailure = failure
+	}
+}
 
 func (c *transactCall) handleCommit(timestamp kv.Timestamp) {
 	c.finish(kv.CommittedRequest{Timestamp: timestamp, Reply: c.lastReply}, nil)

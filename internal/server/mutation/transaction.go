@@ -25,6 +25,11 @@ type operation interface {
 	// encodeRefusal makes refusal the outcome of the last run, and returns the reply to store. If it returns nil, the refusal
 	// goes to handleFailure unconfirmed.
 	encodeRefusal(refusal *function.Error) (reply []byte)
+	// skipFunction makes each later run end with failure, at once and after any charge of a rate limit. An operation that
+	// runs no function of the app ignores it.
+	skipFunction(failure *function.Error)
+	// hasUnstoredCharge reports whether the last run charged a rate limit, which the commit of a refusal would not store.
+	hasUnstoredCharge() bool
 	// needsRecord returns false if the last run failed, and no client will retry the request.
 	needsRecord() bool
 	// observeFailure precedes the wait for another attempt of a transaction whose first member this is.
@@ -54,6 +59,7 @@ type member struct {
 	isOutcomeUnknown bool // some attempt may have committed it
 	failureCount     int
 	soloAttempt      *kv.Transaction // with which it joined a queue
+	lateness
 }
 
 // fail ends the member. Once the outcome of an attempt is unknown, no error may suggest that nothing was written.

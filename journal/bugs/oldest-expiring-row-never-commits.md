@@ -1,0 +1,9 @@
+# A mutation of the oldest rows of an expiring table never ended
+
+- **Found by** an independent test of the admitted limits. With 2,000 rows expiring each second, a mutation that patched the oldest 500 got `unavailable` after 10 s, which clients retry without end.
+- **Cause.** A mutation commits only before the first expiry among the rows that it read, and each retry reads rows that are as close to theirs.
+- **Fix.** It now gets a final `function_timeout` that names the cause, once at least three attempts, and most of its failed ones, were too late, over a third of its remaining time. The error is stored like any refusal, so no
+  other attempt commits, and it counts against a rate limit. The attempt of a job fails with it too. The script now ends after 3.4 s.
+- **Rejected.** Running the retry at a future timestamp, or hiding the rows that are about to expire. The commit would then have to fall between two expiries, 0.5 ms apart, to be serializable.
+- **Cost.** A mutation that would have committed by chance after more than 3 s of late attempts now fails. One whose attempts take over a third of its timeout still gets a retryable error.
+- **Test.** `TestMutationOfTheOldestExpiringRowGetsAFinalError`, `TestMutationThatIsLateAFewTimesCommits` and `TestAttemptOfAJobThatIsAlwaysLateFails`.
