@@ -2,34 +2,32 @@ package integration
 
 import (
 	"bytes"
-	"errors"
+	"encoding/hex"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
-	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
-func TestKnownIssueManualSplitBelowTheVersionOfMergesIsNotKept(t *testing.T) {
+func TestManualSplitIsKeptOrRefused(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Options{StorageNodeCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(clusterversion.Merges - 1)}})
-	c.splitRegions("m")
-	var violation error
-	waitUntil(t, "the new region is listed", func() bool {
+	for _, version := range []clusterversion.Version{clusterversion.Merges - 1, clusterversion.Merges} {
+		c := startCluster(t, localcluster.Options{StorageNodeCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(version)}})
+		_, splitErr := c.runAdminCommand("region", "split", "--key", hex.EncodeToString(getKey("m")))
 		status, err := c.client.GetStatus(testTimeout)
 		require.NoError(t, err)
-		for _, report := range status.Regions {
-			if bytes.Equal(report.Region.Start, getKey("m")) {
-				if !report.HasManualStart {
-					violation = errors.New("the split succeeded, but is not recorded as manual")
-				}
-				return true
-			}
+		index := slices.IndexFunc(status.Regions, func(report *wire.RegionReport) bool { return bytes.Equal(report.Region.Start, getKey("m")) })
+		if version < clusterversion.Merges {
+			require.ErrorContains(t, splitErr, "finish the upgrade first")
+			require.Equal(t, -1, index)
+			continue
 		}
-		return false
-	})
-	knownissue.ExpectFailure(t, violation)
+		require.NoError(t, splitErr)
+		require.True(t, status.Regions[index].HasManualStart)
+	}
 }

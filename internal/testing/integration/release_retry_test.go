@@ -136,8 +136,10 @@ func TestReleaseRequestRunsOnceAcrossTheUpgradeADeployASplitAMergeAndARestore(t 
 	f.requireStoredReplies(isAnyRequest)
 	f.requireWritable() // which deploys
 	f.requireStoredReplies(isAnyRequest)
-	_, err := f.runAdminCommand("region", "split", "--key", "0140,0180,01c0")
+	client, err := f.cluster.NewClient() // the command would refuse until the cluster version has risen
 	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SplitRegions([][]byte{{0x01, 0x40}, {0x01, 0x80}, {0x01, 0xc0}}, testTimeout))
 	f.requireStoredReplies(isAnyRequest)
 	require.Empty(t, f.mergeRegions())
 	f.requireStoredReplies(isAnyRequest)

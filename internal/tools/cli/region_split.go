@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/wire"
@@ -40,6 +41,9 @@ func newRegionSplitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := session.checkManualSplitsAreKept(); err != nil {
+			return err
+		}
 		if err := session.SplitRegions(keys, session.getRemainingTimeout()); err != nil {
 			return err
 		}
@@ -48,6 +52,15 @@ func newRegionSplitCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// checkManualSplitsAreKept fails while replicas do not record that a split is manual, since placement would merge its regions later.
+func (s *adminSession) checkManualSplitsAreKept() error {
+	status, err := s.GetStatus(s.getRemainingTimeout())
+	if version := status.GetInfo().GetClusterVersion(); err == nil && version < clusterversion.Merges {
+		return fmt.Errorf("a manual split needs cluster version %d, and the cluster has version %d; finish the upgrade first", clusterversion.Merges, version)
+	}
+	return err
 }
 
 func (f *splitFlags) listKeys(session *adminSession, arguments []string) ([][]byte, error) {
