@@ -1,103 +1,99 @@
 package changelog
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/region"
 )
 
 const (
 	startTimestamp     = kv.Timestamp(1_800_000_000_000_000)
 	intervalLength     = kv.Timestamp(holdInterval / time.Microsecond)
-	maxProtectionCount = 2 * compactionCount
+	maxProtectionCount = 256
 )
 
-// protectionTable has the protections by id.
-type protectionTable map[uint64]*wire.SnapshotProtection
+// protectionTable applies protections to the state of a system region.
+type protectionTable struct {
+	*region.State
+	requested []*wire.SnapshotProtection
+}
 
-func (p protectionTable) SetSnapshotProtection(protection *wire.SnapshotProtection, _ time.Duration) error {
-	if p[protection.Id] == nil && len(p) >= maxProtectionCount {
+func newProtectionTable() *protectionTable {
+	system := &format.SystemState{Ceiling: startTimestamp, ActiveVersion: uint32(clusterversion.Latest)}
+	return &protectionTable{State: region.New(&wire.Region{Id: wire.SystemRegionID}, system)}
+}
+
+func (p *protectionTable) SetSnapshotProtection(protection *wire.SnapshotProtection, _ time.Duration) error {
+	request := &wire.SystemRequest{Change: &wire.SystemRequest_ProtectSnapshot{ProtectSnapshot: protection}}
+	if p.ApplySystem(format.NewSystemChange(request)) != nil {
 		return kv.ErrOverloaded
 	}
-	if p[protection.Id] = protection; protection.Expiry == 0 {
-		delete(p, protection.Id)
-	}
+	p.requested = append(p.requested, protection)
 	return nil
 }
 
-// addHolds returns count holds at position, with the next free ids, and their protections.
-func (p protectionTable) addHolds(t *testing.T, count int, position kv.Timestamp) (holds []*Hold, protections []*wire.SnapshotProtection) {
+// addHolds returns count holds at position, with new ids.
+func (p *protectionTable) addHolds(t *testing.T, count int, position kv.Timestamp) (holds []*Hold) {
 	for range count {
-		hold := &Hold{Protector: p, ID: uint64(1 + len(p)), Margin: time.Minute}
+		hold := &Hold{Protector: p, ID: uint64(1 + len(p.requested)), Margin: time.Minute}
 		require.NoError(t, hold.Advance(position, time.Second))
-		holds, protections = append(holds, hold), append(protections, p[hold.ID])
+		holds = append(holds, hold)
 	}
-	return holds, protections
+	return holds
 }
 
-func (p protectionTable) coversProtection(held *wire.SnapshotProtection) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(p)), func(protection *wire.SnapshotProtection) bool {
+func (p *protectionTable) coversProtection(held *wire.SnapshotProtection) bool {
+	return slices.ContainsFunc(p.System.SnapshotProtections, func(protection *format.SnapshotProtection) bool {
 		return protection.Timestamp <= held.Timestamp && protection.Expiry >= held.Expiry
 	})
 }
 
 func TestHoldsOfEndedReadersStayButDoNotFillTheTable(t *testing.T) {
-	backup := &wire.SnapshotProtection{Id: 5000, Timestamp: startTimestamp, Expiry: startTimestamp + 1}
-	table := protectionTable{backup.Id: backup}
-	var expected []*wire.SnapshotProtection
-	for id := range uint64(1000) {
-		hold := Hold{Protector: table, ID: 1 + id, Margin: time.Minute}
-		now := startTimestamp + id*kv.Timestamp(3*time.Second.Microseconds())
-		require.NoError(t, hold.CompactHolds(slices.Collect(maps.Values(table)), now, time.Second))
-		require.NoError(t, hold.Advance(now, time.Second))
-		require.LessOrEqual(t, len(table), compactionCount)
-		expected = append(expected, table[hold.ID])
+	table := newProtectionTable()
+	for index := range kv.Timestamp(1000) {
+		table.addHolds(t, 1, startTimestamp+index*intervalLength/20)
 	}
-	require.Same(t, backup, table[backup.Id])
-	for _, held := range expected {
+	require.LessOrEqual(t, len(table.System.SnapshotProtections), maxProtectionCount+50)
+	for _, held := range table.requested {
 		require.True(t, table.coversProtection(held))
 	}
 }
 
-func TestCompactionCoversAHoldThatAdvancedAfterTheListing(t *testing.T) {
-	const now = startTimestamp + 50*intervalLength
-	table := protectionTable{}
-	holds, listed := table.addHolds(t, compactionCount, startTimestamp)
-	require.NoError(t, holds[0].Advance(now, time.Second))
-	advanced := table[holds[0].ID]
-	require.NoError(t, holds[1].CompactHolds(listed, now, time.Second))
-	require.True(t, table.coversProtection(advanced))
+func TestFullTableAcceptsHoldsAndBackups(t *testing.T) {
+	table := newProtectionTable()
+	holds := table.addHolds(t, maxProtectionCount+2, startTimestamp)
+	backup := &wire.SnapshotProtection{Id: 5000, Timestamp: startTimestamp - 1, Expiry: startTimestamp + intervalLength}
+	require.NoError(t, table.SetSnapshotProtection(backup, time.Second))
+	expected := slices.Clone(table.requested)
+	for _, hold := range holds[:maxProtectionCount+1] { // the last hold and the backup remain
+		require.NoError(t, hold.Release(time.Second))
+	}
+	for _, held := range expected[maxProtectionCount+1:] {
+		require.True(t, table.coversProtection(held))
+	}
 }
 
-func TestCompactionDoesNotRenewExpiredHolds(t *testing.T) {
-	table := protectionTable{}
-	holds, listed := table.addHolds(t, compactionCount, startTimestamp)
-	require.NoError(t, holds[0].CompactHolds(listed, listed[0].Expiry+1, time.Second))
-	require.False(t, table.coversProtection(&wire.SnapshotProtection{Timestamp: startTimestamp, Expiry: listed[0].Expiry + 1}))
+func TestMergedHoldsExpire(t *testing.T) {
+	table := newProtectionTable()
+	table.addHolds(t, 2*maxProtectionCount, startTimestamp)
+	table.System.Ceiling = table.requested[0].Expiry + 1
+	table.addHolds(t, 1, table.System.Ceiling)
+	require.Len(t, table.System.SnapshotProtections, 1)
 }
 
-func TestCompactionOfAFullTableUsesItsSharedIDs(t *testing.T) {
-	const now = startTimestamp + intervalLength
-	table := protectionTable{}
-	holds, listed := table.addHolds(t, 1, startTimestamp)
-	table[now] = holds[0].newProtection(now, now)
-	_, later := table.addHolds(t, maxProtectionCount-len(table), now)
-	require.NoError(t, holds[0].CompactHolds(append(listed, later...), now, time.Second))
-	require.Len(t, table, 2)
-	require.True(t, table.coversProtection(listed[0]))
-}
-
-func TestKnownIssueFullTableWithoutSharedIDsIsNotCompacted(t *testing.T) {
-	table := protectionTable{}
-	_, listed := table.addHolds(t, maxProtectionCount, startTimestamp)
-	hold := Hold{Protector: table, ID: 1 + maxProtectionCount, Margin: time.Minute}
-	require.NoError(t, hold.CompactHolds(listed, startTimestamp, time.Second))
-	knownissue.ExpectFailure(t, hold.Advance(startTimestamp, time.Second))
+func TestMergedProtectionsAreBounded(t *testing.T) {
+	table := newProtectionTable()
+	for index := range kv.Timestamp(2 * maxProtectionCount) {
+		table.addHolds(t, 1, startTimestamp+index*intervalLength)
+	}
+	hold := Hold{Protector: table, ID: 5000}
+	require.ErrorIs(t, hold.Advance(startTimestamp+1000*intervalLength, time.Second), kv.ErrOverloaded)
 }

@@ -54,7 +54,8 @@ const (
 	ActionRecords
 	// OracleTerms records an id for each leadership of the oracle, by which a server detects a rollback of all stores.
 	OracleTerms
-	// SearchTerms means that every server computes the terms of index.TermsByCategory.
+	// SearchTerms means that every server computes the terms of index.TermsByCategory, and that a full table of snapshot
+	// protections merges further protections instead of refusing them.
 	SearchTerms
 	end
 

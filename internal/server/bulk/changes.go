@@ -116,9 +116,6 @@ func (c *changeStream) start(parameters url.Values) error {
 	}
 	c.store = store
 	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
-	if err := c.hold.CompactHolds(store.GetClusterInfo().SnapshotProtections, fresh.Timestamp, storageTimeout); err != nil {
-		return err
-	}
 	if fromText := parameters.Get("from"); fromText != "" {
 		from, restored, err := c.parsePastTime(fromText, fresh)
 		if err != nil {

@@ -7,9 +7,6 @@ import (
 	"github.com/readset/readset/internal/storage/format"
 )
 
-// maxSnapshotProtectionCount bounds the backups and exports that run at once.
-const maxSnapshotProtectionCount = 256
-
 const replacedState = int32(wire.StoreRecord_REPLACED)
 
 // ApplySystem applies a request to the system region.
@@ -116,13 +113,7 @@ func changeClusterInfo(system *format.SystemState, request *format.SystemChange)
 		}
 		system.Stores[index].State = change.SetStoreState.GetState()
 	case *format.SystemChange_ProtectSnapshot:
-		system.SnapshotProtections = slices.DeleteFunc(system.SnapshotProtections, func(protection *format.SnapshotProtection) bool {
-			return protection.Id == change.ProtectSnapshot.GetId() || protection.Expiry < system.Ceiling
-		})
-		if len(system.SnapshotProtections) >= maxSnapshotProtectionCount {
-			return wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d protected snapshots is reached", maxSnapshotProtectionCount)
-		}
-		system.SnapshotProtections = append(system.SnapshotProtections, change.ProtectSnapshot)
+		return setSnapshotProtection(system, change.ProtectSnapshot)
 	default:
 		return wire.NewFailure(wire.Failure_INVALID, "the system request names no change")
 	}
