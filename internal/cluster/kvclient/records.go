@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -73,10 +74,17 @@ func (a *admin) ExpireRequests(floors RequestFloors, timeout time.Duration) erro
 
 // ReadRequests returns the records of span that have a time of at least minTimeMillis, and committed at or below
 // timestamp. timeout bounds the wait for each page.
-func (a *admin) ReadRequests(span kv.Span, timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (result RequestRecords, err error) {
+func (a *admin) ReadRequests(span kv.Span, timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (RequestRecords, error) {
+	return a.ReadRequestsBetween(span, 0, timestamp, minTimeMillis, timeout)
+}
+
+// ReadRequestsBetween is ReadRequests for the commits from minTimestamp to timestamp, both included.
+func (a *admin) ReadRequestsBetween(span kv.Span, minTimestamp, timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (result RequestRecords, err error) {
 	var cursor []byte // an engine key, so it holds across splits and merges
 	err = a.callEachRegion(span, timeout, func(region *wire.Region, rest kv.Span) *wire.Message {
-		request := &wire.ReadRequests{RegionId: region.Id, End: region.End, Timestamp: timestamp, MinTimeMillis: minTimeMillis, Cursor: cursor, MinKey: rest.Start, LimitKey: rest.End}
+		request := &wire.ReadRequests{
+			RegionId: region.Id, End: region.End, MinTimestamp: minTimestamp, Timestamp: timestamp, MinTimeMillis: minTimeMillis, Cursor: cursor, MinKey: rest.Start, LimitKey: rest.End,
+		}
 		return &wire.Message{Body: &wire.Message_ReadRequests{ReadRequests: request}}
 	}, func(answer *wire.Message) bool {
 		page := answer.GetRequests()
@@ -86,5 +94,6 @@ func (a *admin) ReadRequests(span kv.Span, timestamp kv.Timestamp, minTimeMillis
 		}
 		return len(page.GetCursor()) == 0
 	})
+	result.Records = slices.DeleteFunc(result.Records, func(record kv.CommittedRequest) bool { return record.Timestamp < minTimestamp })
 	return result, err
 }

@@ -1186,6 +1186,7 @@ type ReadRequests struct {
 	// If set, only the routing keys in [min_key, limit_key). A region that has merged has more than the sender needs.
 	MinKey        []byte `protobuf:"bytes,6,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
 	LimitKey      []byte `protobuf:"bytes,7,opt,name=limit_key,json=limitKey,proto3" json:"limit_key,omitempty"`
+	MinTimestamp  uint64 `protobuf:"varint,8,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"` // of the commits. Earlier releases ignore it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1268,13 @@ func (x *ReadRequests) GetLimitKey() []byte {
 		return x.LimitKey
 	}
 	return nil
+}
+
+func (x *ReadRequests) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
 }
 
 type Requests struct {
@@ -1630,7 +1638,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
 	"timeMillis\x12+\n" +
-	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\xd1\x01\n" +
+	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\xf6\x01\n" +
 	"\fReadRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
@@ -1638,7 +1646,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fmin_time_millis\x18\x04 \x01(\x04R\rminTimeMillis\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x17\n" +
 	"\amin_key\x18\x06 \x01(\fR\x06minKey\x12\x1b\n" +
-	"\tlimit_key\x18\a \x01(\fR\blimitKey\"\xa9\x01\n" +
+	"\tlimit_key\x18\a \x01(\fR\blimitKey\x12#\n" +
+	"\rmin_timestamp\x18\b \x01(\x04R\fminTimestamp\"\xa9\x01\n" +
 	"\bRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.readset.CommittedRequestR\brequests\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +

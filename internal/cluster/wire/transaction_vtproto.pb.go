@@ -416,6 +416,7 @@ func (m *ReadRequests) CloneVT() *ReadRequests {
 	r.RegionId = m.RegionId
 	r.Timestamp = m.Timestamp
 	r.MinTimeMillis = m.MinTimeMillis
+	r.MinTimestamp = m.MinTimestamp
 	if rhs := m.End; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1538,6 +1539,11 @@ func (m *ReadRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTimestamp))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.LimitKey) > 0 {
 		i -= len(m.LimitKey)
 		copy(dAtA[i:], m.LimitKey)
@@ -2268,6 +2274,9 @@ func (m *ReadRequests) SizeVT() (n int) {
 	l = len(m.LimitKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5011,6 +5020,25 @@ func (m *ReadRequests) UnmarshalVT(dAtA []byte) error {
 				m.LimitKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTimestamp", wireType)
+			}
+			m.MinTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

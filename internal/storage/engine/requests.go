@@ -8,6 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
+// RequestTimeFilter is a Reader that knows the range of the times of the request records in each block of its tables.
+type RequestTimeFilter interface {
+	// RestrictRequestTimes returns a Reader whose iterators are exact for the records with a time of at least minMillis. They may
+	// omit any other key, or return one that has been deleted.
+	RestrictRequestTimes(minMillis uint64) Reader
+}
+
 // requestTimePropertyName is stored in tables, with the range of getRequestTimes in each block. Tables without the property are searched.
 const requestTimePropertyName = "readset.request_times"
 
@@ -39,4 +46,10 @@ func (r pebbleReader) getRequest(key []byte, times sstable.BlockInterval) ([]byt
 		value = copyValue(iterator.Value())
 	}
 	return value, iterator.Close()
+}
+
+// RestrictRequestTimes implements RequestTimeFilter.
+func (r pebbleReader) RestrictRequestTimes(minMillis uint64) Reader {
+	r.filters = newIntervalFilters(requestTimePropertyName, sstable.BlockInterval{Lower: minMillis, Upper: math.MaxUint64})
+	return r
 }

@@ -17,6 +17,7 @@ import (
 
 // The database is opened in turn without the property of request times, as earlier releases wrote it, and with it.
 func TestGetFindsExactlyTheLiveRequestsInTablesOfBothKinds(t *testing.T) {
+	const minMillis = 6 // of a restricted iterator
 	var keys []string
 	for home := range byte(8) {
 		for _, timeMillis := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 1 << 40, math.MaxUint64 - 1, math.MaxUint64} {
@@ -52,6 +53,17 @@ func TestGetFindsExactlyTheLiveRequestsInTablesOfBothKinds(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected[key], string(value), "round %d, key %q", round, key)
 		}
-		require.NoError(t, db.Close())
+		iterator, err := pebbleReader{reader: db}.RestrictRequestTimes(minMillis).NewIterator(nil, nil)
+		require.NoError(t, err)
+		actual := map[string]string{}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			actual[string(iterator.Key())] = string(iterator.Value())
+		}
+		for _, key := range keys {
+			if getRequestTimes([]byte(key)).Lower >= minMillis {
+				require.Equal(t, expected[key], actual[key], "round %d, key %q", round, key)
+			}
+		}
+		require.NoError(t, errors.Join(iterator.Close(), db.Close()))
 	}
 }

@@ -65,6 +65,9 @@ const seekByteCount = 64
 // beside rows may be of format version 1 and have no home, so it is listed both with and without a home. The hash of a request covers
 // its home, so no request finds the wrong copy.
 func ReadRequests(reader engine.Reader, span kv.Span, request *wire.ReadRequests, maxLegacyMillis uint64, maxBytes int, page *wire.Requests) error {
+	if filter, canFilter := reader.(engine.RequestTimeFilter); canFilter {
+		reader = filter.RestrictRequestTimes(request.MinTimeMillis)
+	}
 	return visitRequests(reader, span, func(iterator engine.Iterator) {
 		for next := request.Cursor; page.Cursor == nil && iterator.SeekGE(next); {
 			key := bytes.Clone(iterator.Key())
@@ -76,7 +79,7 @@ func ReadRequests(reader engine.Reader, span kv.Span, request *wire.ReadRequests
 				disk.Decode(key, iterator.Value(), stored)
 				next, maxBytes = kv.GetSuccessor(key), maxBytes-len(key)-len(stored.Reply)
 				for _, home := range listPossibleHomes(keys.DecodeRoutingKey(key), timeMillis <= maxLegacyMillis) {
-					if stored.CommitTimestamp <= request.Timestamp {
+					if request.MinTimestamp <= stored.CommitTimestamp && stored.CommitTimestamp <= request.Timestamp {
 						page.Requests = append(page.Requests, &wire.CommittedRequest{Hash: hash, Home: home, TimeMillis: timeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply})
 					}
 				}

@@ -112,9 +112,14 @@ func TestLogKeepsVariablesSecretAndRefusesUndetectableRetries(t *testing.T) {
 	files, err := listArchive(t.Context(), directory(path))
 	require.NoError(t, err)
 	for _, segment := range files.segments {
-		_, pairs, err := readSegment(t.Context(), directory(path), segment)
+		header, pairs, err := readSegment(t.Context(), directory(path), segment)
 		require.NoError(t, err)
 		require.Empty(t, pairs)
+		header.RequestFloorMillis, header.RequestChunks = 0, nil // which the segments of 7038974d lack
+		_, tail := (&chunkWriter{}).compressChunk(segment.getName())
+		contents, err := encodeSegment(header, tail)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(path, segment.getName()), contents, 0o600))
 	}
 	target := startEmptyCluster(t)
 	_, err = Restore(t.Context(), target, directory(path), Options{})

@@ -47,13 +47,18 @@ func commitRequest(t *testing.T, client *kvclient.Client, lead time.Duration) er
 
 // commitWithRetries repeats an attempt that a slow sync or a descheduled node has left unknown or has aborted, as a server does.
 func commitWithRetries(t *testing.T, client *kvclient.Client, request kv.Request, writes ...kv.Pair) error {
+	_, err := commitForResult(t, client, request, writes...)
+	return err
+}
+
+func commitForResult(t *testing.T, client *kvclient.Client, request kv.Request, writes ...kv.Pair) (kv.CommitResult, error) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		stamp, err := client.GetFreshStamp(DefaultTimeout)
 		require.NoError(t, err)
-		_, err = client.Commit(&kv.Transaction{Snapshot: stamp, Writes: writes, Requests: []kv.Request{request}}, DefaultTimeout)
+		result, err := client.Commit(&kv.Transaction{Snapshot: stamp, Writes: writes, Requests: []kv.Request{request}}, DefaultTimeout)
 		shouldRetry := errors.Is(err, kv.ErrOutcomeUnknown) || errors.Is(err, kv.ErrConflict)
 		if !shouldRetry || time.Now().After(deadline) {
-			return err
+			return result, err
 		}
 	}
 }
@@ -82,18 +87,31 @@ func TestBackupWithoutRecordsIsRefusedUntilItsRequestsHaveExpired(t *testing.T) 
 	require.NoError(t, commitRequest(t, client, 0))
 }
 
-func TestKnownIssueRequestFloorInTheFutureStays(t *testing.T) {
-	source := restoreIntoNewCluster(t, createBackupWithoutRecords(t, 0))
-	// A sweep of release 9c81c87 stored such a floor after the clocks had been ahead.
+// startClusterWithAFloorInTheFuture stores the floor that a sweep of release 9c81c87 left after the clocks had been ahead.
+func startClusterWithAFloorInTheFuture(t *testing.T) *kvclient.Client {
+	client := restoreIntoNewCluster(t, createBackupWithoutRecords(t, 0))
 	floors := kvclient.RequestFloors{ExpiredMillis: uint64(time.Now().Add(30 * 24 * time.Hour).UnixMilli())}
-	require.NoError(t, source.ExpireRequests(floors, DefaultTimeout))
+	require.NoError(t, client.ExpireRequests(floors, DefaultTimeout))
+	return client
+}
+
+func TestRestoreLeavesNoRequestFloorInTheFuture(t *testing.T) {
 	location := directory(t.TempDir())
-	_, err := Create(t.Context(), source, location, Options{})
+	_, err := Create(t.Context(), startClusterWithAFloorInTheFuture(t), location, Options{})
 	require.NoError(t, err)
-	violation := commitRequest(t, restoreIntoNewCluster(t, location), 0)
+	_, err = Restore(t.Context(), startEmptyCluster(t), location, Options{})
+	require.ErrorContains(t, err, "--allow-repeated-requests")
+
+	restored := restoreIntoNewCluster(t, location)
+	require.NoError(t, commitRequest(t, restored, 0))
+	require.ErrorIs(t, commitRequest(t, restored, -time.Hour), kv.ErrRequestExpired)
+	require.ErrorIs(t, commitRequest(t, restored, time.Hour), kv.ErrRequestExpired)
+}
+
+func TestKnownIssueRequestFloorInTheFutureStays(t *testing.T) {
+	violation := commitRequest(t, startClusterWithAFloorInTheFuture(t), 0)
 	if violation != nil {
 		require.ErrorIs(t, violation, kv.ErrRequestExpired)
-		require.ErrorIs(t, commitRequest(t, source, 0), kv.ErrRequestExpired)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

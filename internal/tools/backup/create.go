@@ -117,7 +117,7 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	if c.stamp.CatalogVersion != 0 && client.GetClusterVersion() >= clusterversion.GroupVersions { // the catalog may require it
 		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.GroupVersions)
 	}
-	if err := c.writeRequests(ctx, manifest, requests); err != nil {
+	if err := manifest.addRequests(ctx, c.location, fmt.Sprintf("%016x", c.id), requests); err != nil {
 		return nil, err
 	}
 	if err := c.addVariables(ctx, manifest); err != nil {
@@ -230,24 +230,25 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 	return writer.chunks, err
 }
 
-func (c *creation) writeRequests(ctx context.Context, manifest *Manifest, spans []kvclient.RequestRecords) error {
+// addRequests writes the records of spans to chunks whose names start with namePrefix.
+func (m *Manifest) addRequests(ctx context.Context, location Location, namePrefix string, spans []kvclient.RequestRecords) error {
 	var requests []kv.CommittedRequest
 	for _, span := range spans {
 		requests = append(requests, span.Records...)
-		manifest.RequestFloorMillis = max(manifest.RequestFloorMillis, span.ExpiredMillis) // this machine's clock may be far behind
-		manifest.UnrecordedRequestMillis = max(manifest.UnrecordedRequestMillis, span.UnrecordedMillis)
+		m.RequestFloorMillis = max(m.RequestFloorMillis, span.ExpiredMillis) // this machine's clock may be far behind
+		m.UnrecordedRequestMillis = max(m.UnrecordedRequestMillis, span.UnrecordedMillis)
 	}
-	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
+	writer := chunkWriter{location: location, namePrefix: namePrefix + "-requests", addBytes: func(int64) {}}
 	for _, request := range keepFirstRecords(requests) {
 		if len(request.Home) > 0 {
-			manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.RequestHomes)
+			m.MinClusterVersion = max(m.MinClusterVersion, clusterversion.RequestHomes)
 		}
 		if err := writer.addPair(ctx, encodeRequest(request)); err != nil {
 			return err
 		}
 	}
 	err := writer.closeChunk(ctx)
-	manifest.RequestChunks = writer.chunks
+	m.RequestChunks = writer.chunks
 	return err
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/server/variablestore"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -346,15 +345,56 @@ func TestContinuousBackupThatStartsDuringAnOutageWaits(t *testing.T) {
 	require.Error(t, <-ended)
 }
 
-func TestKnownIssueRequestIDInTheFutureBlocksTheRestoreOfALog(t *testing.T) {
+func TestRequestDatedAheadRunsOnceAfterTheRestoreOfALog(t *testing.T) {
 	t.Parallel()
 	source, location := startEmptyCluster(t), directory(t.TempDir())
 	b := startSteppedBackup(t, source, location)
-	require.NoError(t, commitRequest(t, source, time.Hour))
-	b.logPairs(newRow("v"))
-	_, violation := Restore(t.Context(), startEmptyCluster(t), location, Options{})
-	if violation != nil {
-		require.ErrorContains(t, violation, "--allow-repeated-requests")
+	aheadMillis := uint64(time.Now().Add(time.Hour).UnixMilli())
+	requests := []kv.Request{
+		{Hash: [16]byte{1}, TimeMillis: aheadMillis, Reply: []byte("first")},
+		{Hash: [16]byte{2}, TimeMillis: aheadMillis, Reply: []byte("second"), Home: newRow("").Key},
+		{Hash: [16]byte{3}, TimeMillis: aheadMillis},
 	}
-	knownissue.ExpectFailure(t, violation)
+	require.NoError(t, commitWithRetries(t, source, requests[0]))
+	b.logPairs(newRow("v"))
+	require.NoError(t, commitWithRetries(t, source, requests[1]))
+	stamp, err := source.GetFreshStamp(DefaultTimeout)
+	require.NoError(t, err)
+	require.NoError(t, commitWithRetries(t, source, requests[2]))
+	b.logPairs(newRow("w"))
+	header, _, err := readSegment(t.Context(), location, b.listArchive().findLastSegment())
+	require.NoError(t, err)
+
+	target := startEmptyCluster(t)
+	_, err = Restore(t.Context(), target, location, Options{Time: fmt.Sprint(stamp.Timestamp)})
+	require.NoError(t, err)
+	for index, request := range requests {
+		result, err := commitForResult(t, target, request)
+		require.NoError(t, err)
+		if index == 2 {
+			require.Empty(t, result.Duplicates, "it committed after the restored time")
+			continue
+		}
+		require.Len(t, result.Duplicates, 1)
+		require.Equal(t, request.Reply, result.Duplicates[0].Reply)
+	}
+	require.NoError(t, commitRequest(t, target, 0))
+
+	require.Equal(t, 2, header.RequestChunks[0].PairCount, "a segment has only the records of its own commits")
+	require.NoError(t, os.Remove(filepath.Join(string(location), header.RequestChunks[0].Name)))
+	_, _, err = Verify(t.Context(), location, Options{})
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestRestoreOfALogWaitsForARequestThatIsSlightlyAhead(t *testing.T) {
+	t.Parallel()
+	source, target, location := startEmptyCluster(t), startEmptyCluster(t), directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	request := kv.Request{Hash: [16]byte{1}, TimeMillis: uint64(time.Now().Add(time.Second).UnixMilli())}
+	require.NoError(t, commitWithRetries(t, source, request))
+	b.logPairs(newRow("v"))
+	_, err := Restore(t.Context(), target, location, Options{})
+	require.NoError(t, err)
+	require.ErrorIs(t, commitWithRetries(t, target, request), kv.ErrRequestExpired)
+	require.NoError(t, commitRequest(t, target, 0))
 }

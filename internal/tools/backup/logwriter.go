@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/changelog"
@@ -122,25 +123,31 @@ func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {
 	header := &segmentHeader{From: segment.from, To: segment.to, PreviousName: w.lastName, archiveIdentity: w.identity, CatalogVersion: to.CatalogVersion}
 	header.ClockLagMillis = kv.GetClockLag(w.client).Milliseconds()
 	writer := chunkWriter{location: w.location, namePrefix: fmt.Sprintf("%s-%016x", segment.getPrefix(), rand.Uint64()), addBytes: func(int64) {}}
-	isIdle := to.CatalogVersion == w.end.CatalogVersion
+	isIdle, minRequestTimestamp := to.CatalogVersion == w.end.CatalogVersion, segment.from+1
 	scan := orderedScan{Options: w.Options, store: w.client, segment: segment, visit: func(version changelog.Version) error {
 		if keyspace.ClusterState.Contains(version.Key) {
 			return nil
 		}
-		isIdle = false
+		if isIdle = false; keyspace.LastRestore.Contains(version.Key) {
+			minRequestTimestamp = 0 // restored records keep their timestamps
+		}
 		if variablestore.Span.Contains(version.Key) { // a secret
 			header.VariablesTimestamp = min(cmp.Or(header.VariablesTimestamp, version.Timestamp), version.Timestamp)
 			return nil
 		}
 		return writer.addPair(ctx, encodeVersion(version))
 	}}
-	if err := scan.run(ctx, w.client.ListRegionSpans()); err != nil {
+	spans := w.client.ListRegionSpans()
+	if err := scan.run(ctx, spans); err != nil {
 		return err
 	}
 	if isIdle && segment.to-segment.from < kv.Timestamp(maxIdleSegmentLength.Microseconds()) {
 		return nil
 	}
-	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, scan.maxRequestMillis, w.client.GetClusterVersion()
+	header.Chunks, header.MaxRequestMillis, header.ClusterVersion = writer.chunks, slices.Max(scan.maxRequestMillis), w.client.GetClusterVersion()
+	if err := w.copyRequests(ctx, header, spans, scan.maxRequestMillis, minRequestTimestamp); err != nil {
+		return err
+	}
 	if err := w.describeCatalog(ctx, header, to); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type restorePoint struct {
 
 	archive  Location
 	segments []*segmentHeader
-	// maxRequestMillis is the latest time of a request that has committed in segments, which keep no records.
+	// maxRequestMillis is the latest time of a request that has committed in segments without a record in them.
 	maxRequestMillis uint64
 }
 
@@ -160,6 +160,9 @@ func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain 
 			restoreTime = max(restoreTime, findRestoreTime(pairs))
 			addBytes(header.Chunks[chunkIndex].DataBytes)
 		}
+		for chunkIndex := 0; err == nil && chunkIndex < len(header.RequestChunks); chunkIndex++ {
+			_, err = readChunk(ctx, point.archive, header.RequestChunks[chunkIndex])
+		}
 		if errors.Is(err, ErrDamaged) {
 			problems[index] = err
 			return nil
@@ -171,7 +174,9 @@ func (o Options) verifySegments(ctx context.Context, point *restorePoint, chain 
 			problems[index] = fmt.Errorf("%w: the cluster was itself being restored until %s", errLogInterrupted, kv.FormatTime(restoreTime))
 		}
 		// The restored rows are those of earlier requests, which the cluster has not counted.
-		header.MaxRequestMillis = max(header.MaxRequestMillis, restoreTime/1000)
+		if header.MaxRequestMillis = max(header.MaxRequestMillis, restoreTime/1000); header.RequestFloorMillis != 0 {
+			header.RequestFloorMillis = max(header.RequestFloorMillis, restoreTime/1000+1)
+		}
 		point.segments[index] = header
 		addBytes(header.Tail.DataBytes)
 		return nil
@@ -209,10 +214,6 @@ func (p *restorePoint) advanceManifest(timestamp kv.Timestamp) {
 			p.Variables = segment.Variables
 		}
 		p.MinClusterVersion, p.HasLifetimes = max(p.MinClusterVersion, segment.ClusterVersion), p.HasLifetimes || segment.HasLifetimes
-		p.maxRequestMillis = max(p.maxRequestMillis, segment.MaxRequestMillis)
-	}
-	if p.maxRequestMillis != 0 { // a floor in the future would refuse new requests
-		p.RequestFloorMillis = max(p.RequestFloorMillis, min(p.maxRequestMillis+1, uint64(host.GetWallClock().UnixMilli())))
-		p.UnrecordedRequestMillis = max(p.UnrecordedRequestMillis, p.maxRequestMillis)
+		p.maxRequestMillis = max(p.maxRequestMillis, segment.getMaxUnrecordedMillis())
 	}
 }

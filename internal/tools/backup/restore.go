@@ -80,7 +80,7 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if active := client.GetClusterVersion(); active < manifest.MinClusterVersion {
 		return nil, fmt.Errorf("the backup needs cluster version %d, and the cluster has version %d; restore it into a new cluster of this release", manifest.MinClusterVersion, active)
 	}
-	if err := r.checkRetriesAreDetectable(point); err != nil {
+	if err := r.chooseRequestFloors(point); err != nil {
 		return nil, err
 	}
 	if err := options.verifyFull(ctx, point); err != nil {
@@ -133,13 +133,8 @@ func (r *restoration) checkClusterIsEmpty(point *restorePoint, stamp kv.Stamp, b
 // checkRetriesAreDetectable refuses a backup without request records until the id of every request in it is dated in the past.
 // Before that time, the retry of such a request looks like a new request.
 func (r *restoration) checkRetriesAreDetectable(point *restorePoint) error {
-	if point.maxRequestMillis >= point.RequestFloorMillis && point.maxRequestMillis != 0 && !r.AllowsRepeatedRequests {
-		return fmt.Errorf("the log has no request records, and a client whose clock is ahead has dated a request %s, so its retry could run twice; "+
-			"restore after that time, or pass --allow-repeated-requests to accept that risk",
-			time.UnixMilli(int64(point.maxRequestMillis)).Add(time.Second).UTC().Format(time.RFC3339))
-	}
 	safeTime := point.getMaxRequestTime()
-	if point.hasRequestRecords() || r.AllowsRepeatedRequests || host.GetWallClock().After(safeTime) {
+	if r.AllowsRepeatedRequests || host.GetWallClock().After(safeTime) {
 		return nil
 	}
 	return fmt.Errorf("this backup of format version 1 has no request records, so a retry from a client whose clock is ahead could run its mutation twice; "+
@@ -188,9 +183,12 @@ func (r *restoration) writeBackup(ctx context.Context, point *restorePoint) erro
 		return err
 	}
 	for _, chunk := range manifest.RequestChunks {
-		if err := r.writeRequests(ctx, location, chunk, floors.ExpiredMillis); err != nil {
+		if err := r.writeRequests(ctx, location, chunk, floors.ExpiredMillis, point.Timestamp); err != nil {
 			return err
 		}
+	}
+	if err := r.writeLoggedRequests(ctx, point); err != nil {
+		return err
 	}
 	if err := r.replayLog(ctx, point); err != nil {
 		return err
@@ -261,8 +259,8 @@ func (r *restoration) writePairs(ctx context.Context, pairs []kv.Pair) error {
 	return nil
 }
 
-// writeRequests omits the records below floorMillis.
-func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk, floorMillis uint64) error {
+// writeRequests omits the records below floorMillis, and those that committed after timestamp.
+func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk, floorMillis uint64, timestamp kv.Timestamp) error {
 	pairs, err := readChunk(ctx, location, chunk)
 	if err != nil {
 		return err
@@ -274,7 +272,12 @@ func (r *restoration) writeRequests(ctx context.Context, location Location, chun
 				return err
 			}
 		}
-		transaction.Requests = slices.DeleteFunc(transaction.Requests, func(request kv.Request) bool { return r.overwrites && request.TimeMillis < floorMillis })
+		transaction.Requests = slices.DeleteFunc(transaction.Requests, func(request kv.Request) bool {
+			return r.overwrites && (request.TimeMillis < floorMillis || request.RestoredTimestamp > timestamp)
+		})
+		if len(transaction.Requests) == 0 {
+			continue
+		}
 		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(transaction, timeout) }); err != nil {
 			return err
 		}

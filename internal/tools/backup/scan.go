@@ -19,8 +19,9 @@ type orderedScan struct {
 	store   changelog.Store
 	segment segmentRange
 	// visit gets the versions in key order, and then newest first.
-	visit            func(changelog.Version) error
-	maxRequestMillis uint64
+	visit func(changelog.Version) error
+	// maxRequestMillis has the changelog.Scan.MaxRequestMillis of each span.
+	maxRequestMillis []uint64
 }
 
 // run requires ascending spans.
@@ -52,7 +53,7 @@ func (s *orderedScan) finishSpan(ctx context.Context, scan *changelog.Scan, page
 			}
 		}
 		if scan.IsDone() {
-			s.maxRequestMillis = max(s.maxRequestMillis, scan.MaxRequestMillis)
+			s.maxRequestMillis = append(s.maxRequestMillis, scan.MaxRequestMillis)
 			return nil
 		}
 		page, err = s.readPage(ctx, scan)

@@ -33,14 +33,26 @@ type segmentHeader struct {
 	// Activations are the result of catalog.ListActivations.
 	Activations []activation `json:"activations,omitempty"`
 	// MaxRequestMillis is at least the time of every request that has committed up to To.
-	MaxRequestMillis uint64                 `json:"maxRequestMillis"`
-	ClusterVersion   clusterversion.Version `json:"clusterVersion"`
-	HasLifetimes     bool                   `json:"hasLifetimes,omitempty"`
+	MaxRequestMillis uint64 `json:"maxRequestMillis"`
+	// Unless RequestFloorMillis is 0, RequestChunks hold the records of the requests of this segment with a time of at least that.
+	RequestFloorMillis uint64  `json:"requestFloorMillis,omitzero"`
+	RequestChunks      []Chunk `json:"requestChunks,omitempty"`
+
+	ClusterVersion clusterversion.Version `json:"clusterVersion"`
+	HasLifetimes   bool                   `json:"hasLifetimes,omitempty"`
 	// ClockLagMillis is kv.GetClockLag when the segment was written.
 	ClockLagMillis int64 `json:"clockLagMillis,omitzero"`
 	// VariablesTimestamp is the first write of a variable in the segment, or 0. Variables then has all of them as of To.
 	VariablesTimestamp kv.Timestamp `json:"variablesTimestamp,omitempty"`
 	Variables          *Variables   `json:"variables,omitempty"`
+}
+
+// getMaxUnrecordedMillis returns the latest time that a request of the segment may have without a record in it.
+func (h *segmentHeader) getMaxUnrecordedMillis() uint64 {
+	if h.RequestFloorMillis == 0 {
+		return h.MaxRequestMillis
+	}
+	return min(h.MaxRequestMillis, h.RequestFloorMillis-1)
 }
 
 type activation struct {
