@@ -90,6 +90,7 @@ type Planner struct {
 	failureTimes   map[uint64]time.Duration
 	slowStoreIDs   []uint64      // as of the last plan
 	slowOracleTime time.Duration // since when the oracle has had a much faster voter, or 0
+	slowQuorumTime time.Duration // since when the oracle has needed a slow voter that a much faster store could replace, or 0
 }
 
 type regionHistory struct {
@@ -129,6 +130,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 	c.spreadSenders()
 	c.repairRegions()
 	p.moveSlowOracle(c)
+	p.replaceSlowSystemVoter(c)
 	c.followSystemRegion()
 	if view.CanMerge {
 		c.mergeRegions(&p.options, newMergePolicy(&p.options, view))

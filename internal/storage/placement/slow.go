@@ -98,3 +98,32 @@ func (p *Planner) moveSlowOracle(c *cluster) {
 		c.issueOperation(system, system.copyset, slices.MinFunc(candidates, func(a, b *store) int { return cmp.Compare(a.roundTrip, b.roundTrip) }))
 	}
 }
+
+// replaceSlowSystemVoter follows findSlowStores. Every timestamp waits for a quorum of the system region, so a slow follower that the
+// fastest quorum needs is replaced, by the rule for a slow oracle.
+func (p *Planner) replaceSlowSystemVoter(c *cluster) {
+	oracle, startTime := c.findDedicatedOracle(), cmp.Or(p.slowQuorumTime, c.now)
+	p.slowQuorumTime = 0
+	if oracle == nil || !c.regions[0].copyset.isWellFormed || !c.regions[0].copyset.isStable {
+		return
+	}
+	system := &c.regions[0]
+	slowFollowers := slices.DeleteFunc(slices.Clone(c.slowStores), func(s *store) bool { return s == oracle || !system.copyset.contains(s) })
+	if fastVoterCount := c.replicationFactor - len(slowFollowers); fastVoterCount > c.replicationFactor/2 {
+		return
+	}
+	for _, slow := range slowFollowers {
+		voters := slices.DeleteFunc(slices.Clone(system.copyset.stores), func(s *store) bool { return s == slow })
+		voters = c.extendVoters(voters, func(s *store) bool {
+			return s.isStable && s.canReceive(system) && s.roundTrip != 0 && slowOracleFactor*s.roundTrip <= slow.roundTrip && !slices.Contains(c.slowStores, s)
+		}, func(a, b *store) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+		if !c.describeCopyset(voters).isWellFormed {
+			continue
+		}
+		p.slowQuorumTime = startTime
+		if c.now-startTime >= slowOracleDelay && system.isIdle && !system.report.IsPinned {
+			c.moveReplicas(system, c.getCopyset(voters))
+		}
+		return
+	}
+}

@@ -1,14 +1,11 @@
 package placement
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // newRoundTripModel returns a settled model whose stores all report roundTrip.
@@ -116,22 +113,41 @@ func TestOracleLeavesOnlyAStoreThatStaysMuchSlower(t *testing.T) {
 	require.Zero(t, m.copyCount)
 }
 
-func TestKnownIssueSlowVotersStayInTheSystemRegion(t *testing.T) {
-	m := newRoundTripModel(t, 30, 5*time.Millisecond)
-	system := m.view.Regions[0]
-	for index, s := range m.view.Stores {
-		if system.Region.HasVoter(s.Record.Id) && s.Record.Id != system.LeaderStoreId {
-			m.view.Stores[index].RoundTrip = 20 * time.Millisecond
-		}
+func TestSystemRegionGetsAQuorumOfFastVoters(t *testing.T) {
+	const slowRoundTrip = 20 * time.Millisecond
+	for name, test := range map[string]struct {
+		slowFollowerCount, expectedCopyCount int
+		isOracleSlow, isPinned               bool
+	}{
+		"one follower":  {slowFollowerCount: 1},
+		"two followers": {slowFollowerCount: 2, expectedCopyCount: 1},
+		"all voters":    {slowFollowerCount: 2, isOracleSlow: true, expectedCopyCount: 2},
+		"pinned":        {slowFollowerCount: 2, isPinned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newRoundTripModel(t, 30, 5*time.Millisecond)
+			system, slowCount := m.view.Regions[0], 0
+			system.IsPinned = test.isPinned
+			for index, s := range m.view.Stores {
+				isOracle := s.Record.Id == system.LeaderStoreId
+				if isOracle && test.isOracleSlow {
+					m.view.Stores[index].RoundTrip = slowRoundTrip
+				} else if !isOracle && system.Region.HasVoter(s.Record.Id) && slowCount < test.slowFollowerCount {
+					m.view.Stores[index].RoundTrip, slowCount = slowRoundTrip, slowCount+1
+				}
+			}
+			for range slowOracleDelay * 3 / 4 / planInterval {
+				m.step()
+			}
+			require.Zero(t, m.copyCount)
+			for range 10 * slowOracleDelay / planInterval {
+				m.step()
+			}
+			require.Equal(t, test.expectedCopyCount, m.copyCount)
+			m.requirePlaced(len(threeZones))
+			slowVoterIDs := slices.DeleteFunc(m.planner.slowStoreIDs, func(id uint64) bool { return !system.Region.HasVoter(id) })
+			require.Equal(t, test.isPinned, len(slowVoterIDs) > 1)
+			require.NotContains(t, slowVoterIDs, system.LeaderStoreId)
+		})
 	}
-	for range 10 * slowOracleDelay / planInterval {
-		m.step()
-	}
-	slowStoreIDs := m.planner.slowStoreIDs
-	require.Len(t, slowStoreIDs, 2)
-	var violation error
-	if system.Region.HasVoter(slowStoreIDs[0]) && system.Region.HasVoter(slowStoreIDs[1]) {
-		violation = errors.New("every timestamp waits for a voter whose round trip is four times that of 28 other stores")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
