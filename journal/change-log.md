@@ -32,7 +32,7 @@ Storage does not keep when a catalog version was activated. Any time after the c
 
 ## What it lacks
 
-The log has no request records. Finding the few whose ids are dated ahead takes a seek for each home, which is too much for every second. Each region reports its latest id instead, and a restore refuses until that time or needs a flag.
+The log has no request records. Finding the few whose ids are dated ahead takes a seek for each home, which is too much for every second. Each region reports its latest id instead, and a restore refuses until that time or needs a flag. The log has since got [the records of ids that are well ahead](bugs/request-ahead-blocks-restore.md).
 
 ## Evidence
 

@@ -56,4 +56,4 @@ It now leaves a slow store that has had twice the round trip of another voter fo
 
 In one run of the fleet I added 14 ms to the packets of the oracle's machine. One store's timestamp went from 11 to 26 ms, and the claim's p50 from about 92 to 103. The oracle moved after 22 s. The claims of that second took 147 ms, and then about 90 again.
 
-A timestamp also needs one other voter. In a run in which both were slow, it took 22 ms with a fast oracle. That needs a move of replicas, which is not built.
+A timestamp also needs one other voter. In a run in which both were slow, it took 22 ms with a fast oracle. One of them is now [replaced](bugs/slow-system-voters.md).
