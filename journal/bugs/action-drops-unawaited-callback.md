@@ -9,8 +9,22 @@
 - **Rejected, by argument.**
   - Delivering every success lets the loser of `Promise.race([work(), timeout])` run to its end, and delays the answer.
   - Rejecting every later call hides the loss in a callback with a `catch`, and fails an action whose heartbeat happens to be between two calls.
-  - Waiting for timers never ends an action with a heartbeat loop, and the manual has always said that timers stop. So a callback that waits only for a timer is still not resumed, nor is one in an ignored
-    `Promise.allSettled`, which has reactions as a loser has (`TestKnownIssueActionDropsACallbackThatLooksAbandoned`).
+  - Waiting for timers never ends an action with a heartbeat loop, and the manual has always said that timers stop. So a callback that waited only for a timer was still not resumed, nor was one in an ignored
+    `Promise.allSettled`, which has reactions as a loser has.
 - **Cost.** An ignored async function that loops for ever without a timer now runs until the action's timeout. A test that expected such an action to succeed was replaced by
   `TestEndlessLoopWithoutAwaitEndsAtTheTimeout`, and by the same loop as the loser of a race.
 - **Test.** internal/server/action/detached_test.go.
+
+## Callbacks that wait for a timer, or in a chain
+
+- **Found by** an independent test of the first fix.
+- **Symptom.** The action still succeeded without the rest of a callback that waited only for a timer, or was in an ignored `Promise.allSettled` or `helper().then(f).catch(log)`.
+- **Cause.** Code counted only if nothing had a reaction on its promise, so whatever was not recognized was dropped.
+- **Fix.** The default is reversed. The engine tracks every call of an async function and every callback of `then` and `finally`, and the action continues, with its timers, until none is left that can be resumed. Two kinds are exempt, and each needs evidence:
+  - A loser: the reactions lead from its promise to the resolve function of a settled promise, as `Promise.race` and `any` leave them, or to a closure over that of a rejected promise, as helpers for timeouts do.
+  - An endless loop: the bytecode has no path from an `await` to a `return` or `throw`. Such a heartbeat stops when it waits only for a timer, as 7038974d documents.
+- **Rejected, by argument.** Failing the action instead of waiting fails a heartbeat that has been told to stop. A closure over the resolve function of a *fulfilled* promise is no evidence, since a task may signal its start that way.
+- **What still stops,** as 7038974d documents: the loser of a race, a plain timer that no such code waits for, and a `fetch` whose response nothing reads. A timer that the app has forgotten to clear cannot be told from the second.
+- **Cost.** The answer waits for that code, also for the rest of a `Promise.all` whose rejection the handler has caught. A background loop whose exit is never taken runs until the action's timeout.
+  A chain of 2,000 ignored `then` took 1.4 s, against 0.4 s when awaited, in one run.
+- **Test.** The same file. `TestActionFailsIfNothingHandlesACallAfterItsEnd` expected an ignored chain and `Promise.all` to fail; they now complete, and it uses the loser of a race.

@@ -30,7 +30,7 @@ type actionRun struct {
 	// refusesCalls is set while the code runs that follows a call which has succeeded after the end of the action.
 	refusesCalls   bool
 	refusedCallIDs []int // whose promises are not rejected yet
-	// hasAbandonedCode tells that a call was refused, or that a detached call of an async function never returned.
+	// hasAbandonedCode tells that a call was refused, or that pending work was not resumed.
 	hasAbandonedCode bool
 
 	calls       map[int]*actionCall // by id, until they are settled
@@ -81,7 +81,7 @@ func (i *instance) installActionRuntime(bytecode quickjs.Bytecode) (err error) {
 	if i.actionRuntime, err = i.vm.Evaluate(bytecode); err != nil {
 		return err
 	}
-	i.vm.TrackDetachedCalls()
+	i.vm.TrackPendingWork()
 	builder := &hostBuilder{instance: i}
 	builder.add("startOperation", 3, i.startCall)
 	builder.add("abortOperation", 1, i.abortCall)
@@ -203,39 +203,53 @@ func (i *instance) callActionHandler() ([]byte, error) {
 
 // awaitResult runs reactions, timers and the completions of calls until promise is settled. err is that of its creation.
 //
-// It then continues while the app has a detached call of an async function, as in ids.forEach(async ...), and an operation is in
-// progress that could resume it. It does not wait for a timer alone, nor for the loser of a Promise.race, which is not detached.
+// After a fulfillment it continues until the app has no pending work that can be resumed, and no call is in progress.
 func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value, error) {
 	for err == nil {
 		if err = i.vm.RunJobs(); err != nil {
 			break
 		}
-		hasReturned := !promise.IsPending()
-		if hasReturned && (promise.IsRejected() || len(i.action.calls) == 0 || !i.vm.HasDetachedCall()) {
-			return i.awaitRemainingCalls(promise)
+		if promise.IsPending() {
+			err = i.handleNextEvent(false)
+			continue
 		}
-		err = i.handleNextEvent(hasReturned)
+		result, resultErr := i.vm.GetResult(promise)
+		if promise.IsRejected() {
+			return result, resultErr
+		}
+		work := i.vm.GetPendingWork()
+		if err = i.resumeWork(work); !errors.Is(err, quickjs.ErrPending) {
+			continue
+		}
+		if resultErr != nil || len(i.action.calls) == 0 {
+			i.action.hasAbandonedCode = i.action.hasAbandonedCode || work != quickjs.NoWork
+			return result, resultErr
+		}
+		err = i.awaitRemainingCall()
 	}
 	return quickjs.Undefined, err
 }
 
-// awaitRemainingCalls returns the result of the settled promise of a handler, once the calls that it has not awaited have completed.
-func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, error) {
-	for {
-		result, err := i.vm.GetResult(promise)
-		if err != nil || len(i.action.calls) == 0 {
-			i.action.hasAbandonedCode = i.action.hasAbandonedCode || i.vm.HasDetachedCall()
-			return result, err
-		}
-		i.action.abortFetches()
-		completed, err := i.awaitCompletion(function.MaxActionTimeout)
-		if err == nil && completed != nil && !completed.isHead {
-			err = i.settleRemainingCall(completed)
-		}
-		if err != nil {
-			return quickjs.Undefined, err
-		}
+// resumeWork handles one event after the handler has returned, or returns quickjs.ErrPending if work is not to be resumed.
+// An endless loop stops when it waits only for a timer. Intervals run only as a last resort, since they may start work for ever.
+func (i *instance) resumeWork(work quickjs.PendingWork) error {
+	if work == quickjs.NoWork || work == quickjs.EndlessWork && len(i.action.calls) == 0 {
+		return quickjs.ErrPending
 	}
+	if err := i.handleNextEvent(true); !errors.Is(err, quickjs.ErrPending) {
+		return err
+	}
+	return i.handleNextEvent(false)
+}
+
+// awaitRemainingCall waits for a call for which no pending work waits.
+func (i *instance) awaitRemainingCall() error {
+	i.action.abortFetches()
+	completed, err := i.awaitCompletion(function.MaxActionTimeout)
+	if err != nil || completed == nil || completed.isHead {
+		return err
+	}
+	return i.settleRemainingCall(completed)
 }
 
 // settleRemainingCall runs the reactions to a call that has completed after the end of the action. Those to a failure may make
@@ -244,6 +258,7 @@ func (i *instance) awaitRemainingCalls(promise quickjs.Value) (quickjs.Value, er
 func (i *instance) settleRemainingCall(completed *actionCall) error {
 	a := i.action
 	a.refusesCalls, a.refusedCallIDs = completed.err == nil, nil
+	defer func() { a.refusesCalls = false }()
 	if err := i.settleCall(completed); err != nil {
 		return err
 	}

@@ -44,12 +44,12 @@ type asyncState struct {
 	jobs         []job
 	nextJobIndex int
 
-	tracksDetachedCalls bool
-	asyncCalls          []Value // retained promises, among which are those of all detached calls
+	tracksPromises  bool
+	trackedPromises []trackedPromise // in the order of their tracking; some may be settled
 }
 
 func (s *asyncState) reset() {
-	s.continuations, s.jobs, s.nextJobIndex, s.asyncCalls = s.continuations[:0], s.jobs[:0], 0, s.asyncCalls[:0]
+	s.continuations, s.jobs, s.nextJobIndex, s.trackedPromises = s.continuations[:0], s.jobs[:0], 0, s.trackedPromises[:0]
 }
 
 func (vm *VM) installContinuations() {
@@ -80,8 +80,8 @@ func callAsyncFunction(tls *libc.TLS, context uintptr, function, this engine.TJS
 	} else {
 		promise = fromEngine(callAsyncFunctionInEngine(tls, context, function, this, argumentCount, arguments, flags))
 	}
-	if vm.tracksDetachedCalls {
-		vm.recordAsyncCall(function, promise)
+	if vm.tracksPromises {
+		vm.trackPromise(trackedPromise{promise, fromEngine(function), Undefined})
 	}
 	return promise.toEngine()
 }

@@ -87,6 +87,9 @@ func callAsyncFunctionInEngine(tls *libc.TLS, context uintptr, function, this en
 //go:linkname callPromiseResolve modernc.org/libquickjs._js_promise_resolve
 func callPromiseResolve(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
 
+//go:linkname callPromiseThenInEngine modernc.org/libquickjs._js_promise_then
+func callPromiseThenInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue
+
 //go:linkname callPromiseAllInEngine modernc.org/libquickjs._js_promise_all
 func callPromiseAllInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
 
@@ -184,6 +187,43 @@ var autoInitFunctions [3]uintptr
 //
 //go:linkname opcodeTable modernc.org/libquickjs._opcode_info
 var opcodeTable [263]engine.TJSOpCode
+
+// getFinalOpcodeInfo takes an opcode of generated code, in which the short opcodes replace the parser's temporary ones.
+func getFinalOpcodeInfo(opcode byte) *engine.TJSOpCode {
+	if opcode >= engine.EOP_enter_scope {
+		return &opcodeTable[int(opcode)+len(opcodeTable)-engine.EOP_COUNT]
+	}
+	return &opcodeTable[opcode]
+}
+
+// The data of the callbacks that Promise.all and allSettled, and Promise.prototype.finally, pass to then.
+const (
+	combinatorDataCount, combinatorResolveIndex = 5, 3
+	finallyDataCount, finallyCallbackIndex      = 2, 1
+)
+
+// getOpaque returns the first word of JSObject.Fu.
+func getOpaque(object Value) uintptr { return at[engine.TJSObject](object.getAddress()).Fu.Fopaque }
+
+// getBytecode requires a compiled function.
+func getBytecode(function Value) *engine.TJSFunctionBytecode {
+	return at[engine.TJSFunctionBytecode](getOpaque(function))
+}
+
+// getClosureVariables requires a compiled function.
+func getClosureVariables(function Value) []*engine.TJSVarRef {
+	closure := at[struct{ _, variables uintptr }](getAddress(&at[engine.TJSObject](function.getAddress()).Fu))
+	return getSlice[*engine.TJSVarRef](closure.variables, int(getBytecode(function).Fclosure_var_count))
+}
+
+// getFunctionData returns the values that a native function has captured, or nil for another value.
+func getFunctionData(function Value) []Value {
+	if !function.hasClass(engine.EJS_CLASS_C_FUNCTION_DATA) {
+		return nil
+	}
+	record := getOpaque(function)
+	return getSlice[Value](record+unsafe.Sizeof(engine.TJSCFunctionDataRecord{}), int(at[engine.TJSCFunctionDataRecord](record).Fdata_len))
+}
 
 // exceptionMarker is the result of an engine function that has thrown.
 var exceptionMarker = Value{tag: engine.EJS_TAG_EXCEPTION}
