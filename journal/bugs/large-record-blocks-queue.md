@@ -5,5 +5,8 @@
 - **Fix:** In a storage other than IndexedDB, a value above 500,000 characters is stored in parts, and takes effect with its manifest. Smaller records are unchanged. A client of 7038974d reports such a record as damaged, and keeps it.
 - **Rejected:** Skipping a record after several failed reads. The client cannot tell such a record from a storage that fails for a while, and would then run mutations out of order.
 - **Cost:** While a large record gets its request id, the storage holds it twice.
-- **Open:** A record of that size from an earlier release still blocks the queue. `storageError` now names its key, which the app can remove.
-- **Tests:** `storage.test.ts`.
+- **Records of earlier releases:** One of that size still blocked the queue. A record is now treated as damaged, and so is reported and kept, if the error of its read says that it is permanent: either of Android's two messages for a row
+  that is too large, or the `NotReadableError` that Chromium gives for a value whose file is gone. The texts are from public bug reports; no device was used. Any other error still blocks the queue.
+  If such a record becomes readable, it runs once, after later mutations.
+- **Also rejected:** Writing a probe above 2 MiB, and comparing its error with the record's. Android's storage holds 6 MB, so the probe often would not fit.
+- **Tests:** `storage.test.ts`. Its mock storage now has Android's message.

@@ -53,6 +53,12 @@ const SCENARIOS: Scenario[] = [
     clockStepsMs: [2 * HOUR_MS],
     hasRateLimit: true,
   },
+  {
+    name: "long outages, a rate limit and a storage with room only for markers",
+    storageFaults: ["nearlyFull", "nearlyFull", "nearlyFull", "full", "flaky", "stalled"],
+    clockStepsMs: [HOUR_MS / 3, 30 * HOUR_MS],
+    hasRateLimit: true,
+  },
 ];
 
 /** One `getToken` of one client. A `setAuth` leaves the stored mutations to any client of their user. */

@@ -129,6 +129,27 @@ test(`a queue that has filled the storage drains after two days`, async (t) => {
   }
 });
 
+test("a mutation above the size of the reserve leaves a full storage after two days, and keeps its id", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const first = await startClient();
+  first.client.mutate("m:large", { text: "x".repeat(100_000) }).catch(() => undefined);
+  await storeMutations(first.client);
+  advanceClock(t, 2 * DAY_MS);
+  const getUsedLength = () => JSON.stringify([...storage.items]).length;
+  const quota = getUsedLength();
+  storage.beforeWrite = (value) => {
+    if (value !== undefined && getUsedLength() + value.length > quota) throw new Error("quota exceeded");
+  };
+  const { requestId } = await (await first.connect()).receive();
+  assert.ok(Date.now() - getRequestTimeMs(String(requestId)) < DAY_MS);
+  first.client.close();
+  const connection = await (await startClient()).connect();
+  const line = await connection.receive();
+  assert.equal(line["requestId"], requestId);
+  await connection.send(makeReplyLine(line.id));
+  await waitUntil(() => [...storage.items.keys()].every((key) => key.includes("reserve")));
+});
+
 test("known issue, expected to fail: a mutation that has waited a day stays in a storage that takes no write", async (t) => {
   const { storage, first } = await startWaitingQueue(t, DAY_MS);
   storage.refuseGrowth();
@@ -373,7 +394,8 @@ test("restored and old mutations are sent after the storage was cleared", async 
 function limitValueSize(t: TestContext, storage: MemoryStorage): void {
   t.mock.method(storage, "getItem", (key: string) => {
     const bytes = Buffer.from(storage.items.get(key) ?? "");
-    return bytes.length > 2 << 20 ? Promise.reject(new Error("row too large")) : Promise.resolve(bytes.toString());
+    if (bytes.length <= 2 << 20) return Promise.resolve(bytes.toString());
+    return Promise.reject(new Error("Row too big to fit into CursorWindow requiredPos=0, totalRows=1"));
   });
 }
 
@@ -413,20 +435,36 @@ test("a large write that is cut off keeps the previous value, and its parts are 
   assert.equal(items.size, 0);
 });
 
-test("known issue, expected to fail: an unreadable record of an earlier release blocks the queue", async (t) => {
+test("a record of an earlier release that is too large to read is reported and kept, and blocks nothing", async (t) => {
   const { storage, startClient } = await startUsedDevice(t);
   const [key, text] = [...storage.items].find(([, value]) => value.includes("m:a"))!;
-  storage.items.set(key, text.replace('"args":{}', `"args":{"text":"${"x".repeat(3 << 20)}"}`));
+  const largeText = text.replace('"args":{}', `"args":{"text":"${"x".repeat(3 << 20)}"}`);
+  storage.items.set(key, largeText);
   limitValueSize(t, storage);
+  advanceClock(t, -DAY_MS);
   const { client, connect } = await startClient();
-  const { unreadLines } = await connect();
-  await Promise.race([
-    client.mutate("m:b").catch(() => undefined),
-    waitUntil(() => client.getConnectionState().status === "closed" || unreadLines.length > 0),
-  ]);
-  assert.ok(client.getConnectionState().storageError!.message.includes(key));
-  assert.throws(() => assert.equal(unreadLines[0]?.["function"], "m:b"));
+  const connection = await connect();
+  assert.ok((await waitUntil(() => client.getConnectionState().storageError)).message.includes(key));
+  const reply = client.mutate("m:b");
+  const line = await Promise.race([connection.receive(), reply.then(() => assert.fail("it has no reply yet"))]);
+  assert.equal(line["function"], "m:b");
+  await connection.send(makeReplyLine(line.id));
+  await waitUntil(() => storage.listRecords().length === 1);
+  assert.ok(storage.items.get(key) === largeText);
 });
+
+for (const [error, expected] of [
+  [new DOMException("Data lost due to missing file", "NotReadableError"), ["m:b"]],
+  [new DOMException("Internal error", "UnknownError"), ["m:a", "m:b"]],
+] as const) {
+  test(`after a read that fails with ${error.name}, the queue sends ${expected.join(" and ")}`, async (t) => {
+    const { storage, startClient } = await startUsedDevice(t);
+    t.mock.method(storage, "getItem", () => Promise.reject(error), { times: 2 });
+    const { client, connect } = await startClient();
+    client.mutate("m:b").catch(() => undefined);
+    assert.deepEqual(await receiveFunctionNames(await connect(), expected.length), expected);
+  });
+}
 
 test("format version 1 is restored, and a damaged record is reported and kept", async (t) => {
   const storage = new MemoryStorage();

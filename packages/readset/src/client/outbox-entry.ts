@@ -3,6 +3,7 @@ import { getRequestTimeMs } from "./protocol.js";
 import {
   getMarkerPrefix,
   getPosition,
+  getSentMarkerKey,
   getUnusedMarkerKey,
   KeyListing,
   type MutationRecord,
@@ -42,7 +43,7 @@ class UnknownExpiryError extends Error {
  * A record is removed only when its mutation has an outcome, and is sent only when storage tells every later client the
  * request id. An id expires by its own age, so a client normally publishes a new id for the first attempt, by rewriting
  * the record. A full storage takes no write, so a record is stored with an initial id, which the removal of its "unused"
- * marker publishes.
+ * marker publishes. If that id is too old, the reserve makes room for a "sent" marker with a new id.
  */
 export class OutboxEntry {
   /** After `save` of a record with `mayBeSent`, the id to send it with. No other client will use another id. */
@@ -169,8 +170,34 @@ export class OutboxEntry {
     }
     if (!context.isOldest) return void (this.#lastSaveStatus = "deferred");
     await this.outbox.releaseReserve();
-    await this.#writeRecord(record);
+    if (await this.#isStoredAsUnsent()) await this.#writeSentMarker(record);
+    else await this.#writeRecord(record);
     return record.requestId;
+  }
+
+  /** Reads the storage, since a marker may be missing after a failed write, or after an earlier attempt. */
+  async #isStoredAsUnsent(): Promise<boolean> {
+    const [key, { items }] = [this.#key, this.outbox.storage];
+    const text = key && (await items.getItem(key));
+    if (!text) return false;
+    return !new KeyListing(await items.getAllKeys()).decodeRecord(key, text).record.mayBeSent;
+  }
+
+  /** Unlike a second copy of the record, the marker fits into the reserve. */
+  async #writeSentMarker(record: MutationRecord): Promise<void> {
+    const markerKey = getSentMarkerKey(this.#key!, record.requestId!);
+    this.#markerKeys.add(markerKey);
+    this.#possibleRecords.push(record);
+    await this.outbox.storage.items.setItem(markerKey, "{}");
+  }
+
+  /** Precedes the write of an unsent `record`, which such a marker would override. */
+  async #removeSentMarkers(record: MutationRecord): Promise<void> {
+    const sentKeys = [...this.#markerKeys].filter((key) => key.startsWith(getSentMarkerKey(this.#key!, "")));
+    if (sentKeys.length === 0) return;
+    this.#possibleRecords.push(record);
+    await this.outbox.removeKeys(sentKeys);
+    for (const key of sentKeys) this.#markerKeys.delete(key);
   }
 
   /** Several tabs may send a record of an earlier release. The first transaction decides the request id for them all. */
@@ -186,7 +213,7 @@ export class OutboxEntry {
         const keepsStoredId = stored.record.mayBeSent && stored.record.requestId !== this.refusedId;
         requestId = (keepsStoredId ? stored.record : record).requestId;
         // If a tab of that release made the mutation and is still open, it finds the id in the marker.
-        return keepsStoredId ? {} : { [key]: JSON.stringify(record), [`${markerPrefix}sent/${requestId}`]: "{}" };
+        return keepsStoredId ? {} : { [key]: JSON.stringify(record), [getSentMarkerKey(key, requestId!)]: "{}" };
       });
     try {
       await this.outbox.storage.items.runOperation(publish);
@@ -202,6 +229,7 @@ export class OutboxEntry {
     const { storage } = this.outbox;
     this.#position ??= await this.outbox.allocatePosition();
     const key = (this.#key ??= await this.outbox.getWritableKey(this.#position));
+    if (!record.mayBeSent && this.#markerKeys.size > 0) await this.#removeSentMarkers(record);
     const hasMarker = !record.mayBeSent && record.requestId !== undefined;
     const markerKey = hasMarker ? getUnusedMarkerKey(key, record.requestId!) : undefined;
     if (markerKey) this.#markerKeys.add(markerKey);

@@ -3,6 +3,7 @@ import { acquireFreeLocks, releaseLocks, type ReleaseLock } from "./locks.js";
 import { OutboxEntry } from "./outbox-entry.js";
 import { createRequestId as createUniqueId } from "./protocol.js";
 import { getPosition, getQueueName, KeyListing, RECORD_PREFIXES, RESERVE_PREFIX } from "./record.js";
+import { isPermanentReadError } from "./storage.js";
 
 const RESERVE_LENGTH = 8192;
 
@@ -138,10 +139,16 @@ export class Outbox {
     }
   }
 
-  /** Its error names `key`, so that an app can remove a record that its storage will never read. */
+  /**
+   * Reports a record that the storage will never read, and leaves it in place like a damaged one. Any other failure may
+   * end, and so blocks the queue, which must stay in order.
+   */
   #readRecord(key: string): Promise<string | null | undefined> {
     return this.storage.items.getItem(key).catch((cause: unknown) => {
-      throw new Error(`cannot read the record ${key}: ${String(cause)}`, { cause });
+      if (!isPermanentReadError(cause)) throw new Error(`cannot read the record ${key}: ${String(cause)}`, { cause });
+      this.#lastPosition = Math.max(this.#lastPosition, getPosition(key));
+      this.storage.reportFailure(`read the record ${key}`, cause);
+      return undefined;
     });
   }
 
@@ -166,7 +173,7 @@ export class Outbox {
 
   /** Reports a damaged record and leaves it in place. */
   #decodeEntry(listing: KeyListing, key: string, text: string | null | undefined): OutboxEntry[] {
-    if (typeof text !== "string") return []; // the storage was cleared after the listing
+    if (typeof text !== "string") return []; // it is unreadable, or the storage was cleared after the listing
     this.#lastPosition = Math.max(this.#lastPosition, getPosition(key));
     try {
       return [new OutboxEntry(this, listing.decodeRecord(key, text))];

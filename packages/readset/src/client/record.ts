@@ -2,6 +2,7 @@
 //
 //   readset/2/USER/SERVERS/QUEUE/POSITION    a MutationRecord as JSON
 //   readset/1/claim/RECORD/unused/REQUEST    a marker: the record's initial request id has not been sent
+//   readset/1/claim/RECORD/sent/REQUEST      a marker: an unsent record may have been sent with this id instead
 //   readset/1/reserve/NAME                   padding, whose removal makes room for a request id in a full storage
 //
 // Earlier releases derived USER from the token, and also wrote these keys:
@@ -57,6 +58,10 @@ export function getMarkerPrefix(recordKey: string): string {
 
 export function getUnusedMarkerKey(recordKey: string, requestId: string): string {
   return `${getMarkerPrefix(recordKey)}unused/${requestId}`;
+}
+
+export function getSentMarkerKey(recordKey: string, requestId: string): string {
+  return `${getMarkerPrefix(recordKey)}sent/${requestId}`;
 }
 
 export function getQueueName(recordKey: string): string {

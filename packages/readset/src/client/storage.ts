@@ -51,6 +51,18 @@ export function checkStorage(storage: MutationStorage): void {
   }
 }
 
+/**
+ * Chromium gives a `NotReadableError` for a value whose file is gone. Android's `AsyncStorage` has only a message for a
+ * row above 2 MiB, which depends on the release of Android.
+ */
+export function isPermanentReadError(error: unknown): boolean {
+  const { name, message } = (error ?? {}) as Partial<Error>;
+  return (
+    name === "NotReadableError" ||
+    /Row too big to fit into CursorWindow|Couldn't read row 0, col 0 from CursorWindow/.test(String(message))
+  );
+}
+
 /** The values to put, or `undefined` for each key to delete. */
 type Changes = Map<string, string | undefined>;
 

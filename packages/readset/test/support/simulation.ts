@@ -19,8 +19,11 @@ const GLOBAL_NAMES = [
 ];
 const runBundle = compileFunction(outputFiles[0]!.text, GLOBAL_NAMES) as (...globals: unknown[]) => void;
 
-/** "full" refuses `setItem`, "readOnly" every write, and "flaky" any operation at random. "stalled" answers after 7 s. */
-export type StorageFault = "none" | "full" | "readOnly" | "unreadable" | "flaky" | "stalled";
+/**
+ * "full" refuses `setItem`, "nearlyFull" all but markers, "readOnly" every write, and "flaky" any operation at random.
+ * "stalled" answers after 7 s.
+ */
+export type StorageFault = "none" | "nearlyFull" | "full" | "readOnly" | "unreadable" | "flaky" | "stalled";
 
 /** A page or process. Once it has crashed, none of its events runs. */
 export interface Page {
@@ -58,6 +61,10 @@ export class Simulation {
   readonly dialedUrls: string[] = [];
   /** The sockets whose index in `dialedUrls` is below this receive nothing. */
   silentSocketCount = 0;
+  /** The server receives nothing on the sockets whose index in `dialedUrls` is below this. */
+  stalledUplinkCount = 0;
+  /** How each host answers new sockets. */
+  readonly hostFaults = new Map<string, "avoided" | "silent" | "refusing">();
   /** Replaces the model of a server that has only mutations. */
   openSession: ((sendLine: (line: object) => void) => ModelSession) | undefined;
   /** The last listener for each type of a page's events. */
@@ -217,7 +224,11 @@ export class Simulation {
     return {
       getAllKeys: () => runOperation(["unreadable"], () => [...this.items.keys()].reverse()),
       getItem: (key) => runOperation(["unreadable"], () => this.items.get(key)),
-      setItem: (key, value) => runOperation(["unreadable", "readOnly", "full"], () => void this.items.set(key, value)),
+      setItem: (key, value) => {
+        const refusingFaults: StorageFault[] = ["unreadable", "readOnly", "full"];
+        if (value !== "{}") refusingFaults.push("nearlyFull");
+        return runOperation(refusingFaults, () => void this.items.set(key, value));
+      },
       removeItem: (key) => runOperation(["unreadable", "readOnly"], () => void this.items.delete(key)),
     };
   }
@@ -256,15 +267,18 @@ export class Simulation {
   #openSocket(page: Page, socket: ModelSocket, index: number): void {
     const [sendUp, sendDown] = [this.#createChannel(undefined), this.#createChannel(page)];
     const abortedSequences = new Set<number>();
+    const hostFault = this.hostFaults.get(new URL(this.dialedUrls[index]!).host);
     let user = "";
-    const sendLine = (line: object) =>
-      sendDown(
-        () =>
-          socket.readyState === ModelSocket.OPEN &&
-          index >= this.silentSocketCount &&
-          socket.onmessage?.({ data: JSON.stringify(line) }),
-        this.linkDelayMs,
-      );
+    // TCP would repeat every line after a silence. Only the answers to pings matter to the tests.
+    const lostPongs: object[] = [];
+    const sendLine = (...lines: object[]) =>
+      sendDown(() => {
+        if (socket.readyState !== ModelSocket.OPEN) return;
+        if (index < this.silentSocketCount || hostFault === "silent") return lostPongs.push(...lines.filter(isPong));
+        socket.onmessage?.({ data: [...lostPongs.splice(0), ...lines].map((line) => JSON.stringify(line)).join("\n") });
+      }, this.linkDelayMs);
+    const startMs = this.#timeMs;
+    const readClockMs = () => Math.ceil(this.#timeMs - startMs) + 1;
     this.#sockets.push(socket);
     const session = this.openSession?.(sendLine);
     const disconnect = () => {
@@ -273,8 +287,8 @@ export class Simulation {
       socket.readyState = ModelSocket.CLOSED;
       sendDown(() => socket.onclose?.());
     };
-    const sendHeartbeat = (id?: number) => {
-      sendLine({ type: "heartbeat", id, timeMs: Math.ceil(this.#timeMs) + 1, lagMs: 2 });
+    const sendHeartbeat = () => {
+      sendLine({ type: "heartbeat", timeMs: readClockMs(), lagMs: 2 });
     };
     // Without subscriptions, the answers to pings suffice.
     const renewLease = () => {
@@ -283,7 +297,11 @@ export class Simulation {
       this.runAfter(800, renewLease);
     };
     const handleLine = (line: RequestLine) => {
-      if (line.type === "ping") return sendHeartbeat(line.id);
+      if (index < this.stalledUplinkCount) return;
+      if (line.type === "ping") {
+        const timeMs = readClockMs();
+        return sendLine({ type: "heartbeat", id: line.id, timeMs }, { type: "heartbeat", timeMs, lagMs: 2 });
+      }
       if (line.type === "authenticate") {
         user = line.token;
         return sendLine({ type: "authenticated" });
@@ -300,10 +318,11 @@ export class Simulation {
         sendUp(() => socket.readyState === ModelSocket.OPEN && handleLine(JSON.parse(lineText) as RequestLine));
       }
     };
-    if (!this.isOnline) return disconnect();
+    if (!this.isOnline || hostFault === "refusing") return disconnect();
     this.#disconnects.add(disconnect);
     const heartbeatIntervalMs = session ? 800 : 3600_000;
-    sendLine({ type: "hello", version: 1, heartbeatIntervalMs, wallClockMs: this.#getWallClockMs() });
+    const avoid = hostFault === "avoided";
+    sendLine({ type: "hello", version: 1, heartbeatIntervalMs, avoid, wallClockMs: this.#getWallClockMs() });
     renewLease();
   }
 
@@ -324,6 +343,10 @@ export class Simulation {
     }
     return this.drawInteger(30) === 0 ? makeError("outcome_unknown", true) : this.#requestRecords.get(recordKey)!;
   }
+}
+
+function isPong(line: { type?: string; lagMs?: number }): boolean {
+  return line.type === "heartbeat" && line.lagMs === undefined;
 }
 
 class ModelSocket {
