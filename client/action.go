@@ -19,6 +19,10 @@ const (
 	// silentAnswerTimeout is how long an action awaits the answer of a server that the Client has left for its silence. The silence
 	// may be a short outage of the link, and a repeated request cannot get the result of an action that has started.
 	silentAnswerTimeout = 10 * time.Second
+	// formerServerDialInterval is how often the Client dials a server that it has left, while that owes an action its answer.
+	formerServerDialInterval = 10 * time.Second
+	// maxRefusedRaceCount refusals in a row count as a silence. A server that shuts down refuses dials, but finishes its actions.
+	maxRefusedRaceCount = 30
 )
 
 // RunAction runs an action at most once, and returns its JSON result. It waits for a connection, and sends the call to that
@@ -58,6 +62,9 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 		}
 		a.call.RequestID = cmp.Or(a.call.RequestID, current.serverClock.newRequestID())
 		response, err := a.send(ctx, current, token)
+		a.client.mutex.Lock()
+		current.actionCount--
+		a.client.mutex.Unlock()
 		if a.hasCallerChanged() { // the answer is for the previous caller
 			a.isInDoubt = true
 			return nil, newCallerChangeError()
@@ -81,6 +88,7 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 	}
 }
 
+// waitForConnection counts the action in the actionCount of its result.
 func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, token string, err error) {
 	for c := a.client; ctx.Err() == nil; _ = sleep(ctx, connectionPollInterval) {
 		c.mutex.Lock()
@@ -88,17 +96,20 @@ func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, toke
 		if current != nil && current.serverClock.isOutdated() {
 			current.close(errClockStep)
 			current = nil
-		} else if current != nil {
+		}
+		a.caller = cmp.Or(a.caller, caller)
+		isUsable := current != nil && *a.caller == *caller
+		if isUsable {
 			token = current.token
+			current.actionCount++
 		}
 		c.mutex.Unlock()
-		if a.caller = cmp.Or(a.caller, caller); current == nil {
-			continue
+		if isUsable {
+			return current, token, nil
 		}
-		if *a.caller != *caller {
+		if current != nil {
 			return nil, "", newCallerChangeError()
 		}
-		return current, token, nil
 	}
 	return nil, "", context.Cause(ctx)
 }
@@ -137,6 +148,46 @@ func (a *actionCall) send(ctx context.Context, current *connection, token string
 		return protocol.Response{Error: protocol.NewError(errorcode.InvalidRequest, "a proxy has refused %s with the status %s", protocol.ActionPath, answer.Status)}, nil
 	}
 	return protocol.Response{}, fmt.Errorf("the answer with the status %s is incomplete, or not a server's", answer.Status)
+}
+
+// abandonActions follows a silence of the server.
+func (c *connection) abandonActions() {
+	go c.client.actionTransport.CloseIdleConnections() // they share the path or the server
+	time.AfterFunc(silentAnswerTimeout, c.cancelActions)
+}
+
+// watchFormerServer notices a silence of the server of a closed connection, until its actions have ended. A race counts only if the
+// Client's current connection shows that its own link has worked meanwhile.
+func (c *connection) watchFormerServer() {
+	client := c.client
+	getState := func() (current *connection, hasActions bool) {
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		return client.getOpenConnection(), c.actionCount > 0
+	}
+	race := dialRace{listCandidates: func() []server { return []server{c.server} }, isAcceptable: func(*dialedSocket) bool { return true }}
+	for refusedCount := 0; sleep(client.lifetime, formerServerDialInterval) == nil; {
+		current, hasActions := getState()
+		if !hasActions {
+			return
+		}
+		if current == nil {
+			continue
+		}
+		startTime := time.Now()
+		dialed, err := client.runRace(current.lifetime, race)
+		switch {
+		case err == nil:
+			dialed.discard()
+			refusedCount = 0
+		case current.lifetime.Err() != nil || current.hasLapsed():
+		case time.Since(startTime) >= dialTimeout || refusedCount >= maxRefusedRaceCount:
+			c.abandonActions()
+			return
+		default:
+			refusedCount++
+		}
+	}
 }
 
 func newActionTransport(options Options) *http.Transport {

@@ -84,3 +84,44 @@ func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {
 		})
 	}
 }
+
+func TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails(t *testing.T) {
+	for deadline, injectFault := range map[time.Duration]func(*mockServer){
+		31 * time.Second: func(server *mockServer) { server.delay = time.Minute },
+		6 * time.Minute:  func(server *mockServer) { server.isDown = true },
+	} {
+		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs[:2]})
+			requests, done := m.startAction()
+			m.servers[testURLs[0]].hello.IsAvoided = true // no failback
+			m.send(protocol.Response{Type: protocol.TypeMove})
+			m.advanceTime(10 * time.Minute)
+			require.Equal(m.t, testURLs[1], m.currentURL)
+			require.Len(m.t, requests, 1, "a server that answers dials may still be running the action")
+			injectFault(m.servers[testURLs[0]])
+			m.advanceTime(deadline)
+			require.Len(m.t, requests, 2)
+			first, second := <-requests, <-requests
+			require.Equal(m.t, testURLs[1], "http://"+second.address)
+			require.Equal(m.t, first.body, second.body)
+			second.sendValue(m.t)
+			require.NoError(m.t, <-done)
+		})
+	}
+}
+
+func TestFormerServerIsDialedOnlyForPendingActionsOfAnActiveClient(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		requests, done := m.startAction()
+		server := m.servers[testURLs[0]]
+		m.client.Pause()
+		m.advanceTime(time.Minute)
+		require.Equal(m.t, 1, server.dialCount)
+		(<-requests).sendValue(m.t)
+		require.NoError(m.t, <-done)
+		m.client.Resume()
+		m.advanceTime(time.Minute)
+		require.Equal(m.t, 2, server.dialCount)
+	})
+}

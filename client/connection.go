@@ -37,7 +37,7 @@ type connection struct {
 	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc
-	actionLifetime       context.Context // of the actions' HTTP requests; it ends only after errSilent
+	actionLifetime       context.Context // of the actions' HTTP requests; it ends only after a silence of the server
 	cancelActions        context.CancelFunc
 	unread               []byte          // of dialedSocket.received; only the reader uses it
 	hello                *parsedLine     // of unread, until it is handled; only the reader uses it
@@ -61,6 +61,8 @@ type connection struct {
 	failbackTimer *time.Timer
 	lease         lease
 	leaseTimer    *time.Timer
+	uplink        uplinkCheck
+	actionCount   int  // of the HTTP requests that await their answer
 	isLapsed      bool // as the subscriptions were last told
 }
 
@@ -89,8 +91,9 @@ func (c *connection) close(cause error) {
 		}
 	}
 	if errors.Is(cause, errSilent) {
-		go c.client.actionTransport.CloseIdleConnections() // they share the path or the server
-		time.AfterFunc(silentAnswerTimeout, c.cancelActions)
+		c.abandonActions()
+	} else if c.actionCount > 0 {
+		go c.watchFormerServer()
 	}
 	status, isFrameError := protocol.GetCloseStatus(cause)
 	switch {

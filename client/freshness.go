@@ -49,6 +49,7 @@ func (c *connection) recordHeartbeat(heartbeat *protocol.Response) {
 	if ping := c.lease.recordHeartbeat(now, heartbeat); ping != nil {
 		c.sendUrgent(outputItem{payload: encodeLine(ping)})
 	}
+	c.checkUplink(heartbeat)
 	c.client.recordRoundTrip(time.Duration(c.lease.roundTrip)*time.Millisecond, previousExpiry == expired)
 	if expiry := c.lease.getExpiry(); now >= previousExpiry || expiry < previousExpiry {
 		c.isLapsed = c.isLapsed || now >= previousExpiry && now < expiry // a callback may have seen that before the timer

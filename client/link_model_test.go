@@ -227,17 +227,11 @@ func (s *modelSession) isPaused() bool {
 
 // sendLines writes one packet.
 func (s *modelSession) sendLines(lines ...protocol.Response) {
-	var message bytes.Buffer
-	for _, line := range lines {
-		_ = json.NewEncoder(&message).Encode(line) // each line is valid
-	}
-	s.socket.write(ws.MustCompileFrame(ws.NewTextFrame(message.Bytes())))
+	s.socket.write(encodeMessage(lines))
 }
 
-func (s *modelSession) sendHeartbeat(id uint64) {
-	heartbeat := protocol.NewRenewal(time.Since(s.startTime), time.Since(s.startTime))
-	heartbeat.ID = id
-	s.sendLines(heartbeat)
+func (s *modelSession) sendHeartbeat(pongs ...protocol.Response) {
+	s.sendLines(append(pongs, protocol.NewRenewal(time.Since(s.startTime), time.Since(s.startTime)))...)
 }
 
 // scheduleHeartbeat renews the lease more often on a late link, as the gateway does.
@@ -248,7 +242,7 @@ func (s *modelSession) scheduleHeartbeat() {
 	}
 	s.socket.link.schedule(interval, func() {
 		if !s.socket.isClosed && !s.socket.isReset && !s.isPaused() {
-			s.sendHeartbeat(0)
+			s.sendHeartbeat()
 			s.scheduleHeartbeat()
 		}
 	})
@@ -286,7 +280,7 @@ func (s *modelSession) handleSegment(segment []byte) {
 			switch _ = json.Unmarshal(line, &request); request.Type { // a close frame has no type
 			case protocol.TypePing:
 				s.reportedDelay = cmp.Or(time.Duration(request.DelayMillis)*time.Millisecond, s.reportedDelay)
-				s.sendHeartbeat(request.ID)
+				s.sendHeartbeat(protocol.NewPong(request.ID, time.Since(s.startTime)))
 			case protocol.TypeAdvance:
 				unchanged = append(unchanged, protocol.Response{Type: protocol.TypeUnchanged, ID: request.ID, Timestamp: uint64(time.Now().UnixMicro())})
 			case protocol.TypeSubscribe:

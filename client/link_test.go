@@ -199,3 +199,31 @@ func TestClientsAreCurrentSoonAfterALongLossOfAllPackets(t *testing.T) {
 		}
 	}
 }
+
+// measureWaitAfterOutage returns how long after an outage a subscription from its start gets the first result.
+func measureWaitAfterOutage(t *testing.T, outageTime time.Duration) (wait time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &sharedLink{packetTime: time.Millisecond, maxQueued: 100, pushInterval: defaultHeartbeatInterval, linearSYNCount: 4}
+		client, err := New(Options{URLs: testURLs, AffinityKey: testKey, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return link.dial(ctx, "http://"+address, nil)
+		}})
+		require.NoError(t, err)
+		defer time.Sleep(time.Hour) // for the sockets to end
+		defer client.Close()
+		time.Sleep(5*time.Second + outageTime*7%defaultHeartbeatInterval)
+		link.mutex.Lock()
+		link.dropEndTime = time.Now().Add(outageTime)
+		link.mutex.Unlock()
+		subscription, err := client.Subscribe("m:q", nil, func(Update) {})
+		require.NoError(t, err)
+		require.NoError(t, subscription.WaitForTimestamp(t.Context(), 1))
+		wait = time.Since(link.dropEndTime)
+	})
+	return wait
+}
+
+func TestCallsDoNotWaitForTheTCPBackoffAfterAnOutage(t *testing.T) {
+	for outageTime := time.Second; outageTime < 16*time.Second; outageTime += 50 * time.Millisecond {
+		require.LessOrEqual(t, measureWaitAfterOutage(t, outageTime), 1500*time.Millisecond, "outageTime is %v", outageTime)
+	}
+}

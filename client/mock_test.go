@@ -106,9 +106,16 @@ func (m *mockCluster) send(line protocol.Response) {
 	m.advanceTime(time.Millisecond)
 }
 
-func writeLine(socket net.Conn, line protocol.Response) {
-	encoded, _ := json.Marshal(line)
-	_, _ = socket.Write(ws.MustCompileFrame(ws.NewTextFrame(encoded))) // the client may have gone
+func writeLine(socket net.Conn, lines ...protocol.Response) {
+	_, _ = socket.Write(encodeMessage(lines)) // the client may have gone
+}
+
+func encodeMessage(lines []protocol.Response) []byte {
+	var message bytes.Buffer
+	for _, line := range lines {
+		_ = json.NewEncoder(&message).Encode(line) // each line is valid
+	}
+	return ws.MustCompileFrame(ws.NewTextFrame(message.Bytes()))
 }
 
 func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, error) {
@@ -162,17 +169,16 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	hello, startTime := server.hello, time.Now()
-	sendHeartbeat := func(id uint64) {
-		heartbeat := protocol.NewRenewal(time.Since(startTime), time.Since(startTime)-server.lag)
-		heartbeat.ID = id
-		time.AfterFunc(max(m.roundTrip+server.delay, time.Nanosecond), func() { writeLine(socket, heartbeat) })
+	sendHeartbeat := func(pongs ...protocol.Response) {
+		lines := append(pongs, protocol.NewRenewal(time.Since(startTime), time.Since(startTime)-server.lag))
+		time.AfterFunc(max(m.roundTrip+server.delay, time.Nanosecond), func() { writeLine(socket, lines...) })
 	}
 	var renew func()
 	renew = func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if server.sendsHeartbeats && server.sockets[socket] {
-			sendHeartbeat(0)
+			sendHeartbeat()
 			time.AfterFunc(defaultHeartbeatInterval, renew)
 		}
 	}
@@ -190,7 +196,7 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 				continue
 			}
 			server.pingCount++
-			sendHeartbeat(request.ID)
+			sendHeartbeat(protocol.NewPong(request.ID, time.Since(startTime)))
 		}
 	}
 	delete(server.sockets, socket)

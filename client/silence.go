@@ -47,7 +47,7 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	if !isSilentFor(maxStaleness / 2) {
 		return count, err
 	}
-	race, roundTrip := c.newSilenceRace(), c.client.getRoundTrip()
+	race, roundTrip, longSilenceTime := c.newSilenceRace(), c.client.getRoundTrip(), time.Now().Add(maxStaleness/2)
 	if stepCount := race.backoff.getStepCount(); stepCount > 0 { // pings add to a congestion too
 		if _, delay := race.getStep(stepCount, roundTrip); !isSilentFor(min(delay, maxStaleness)) {
 			return count, err
@@ -57,6 +57,11 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	// A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy path, most
 	// silences end before then.
 	pingTimeout := hedgeDelay + repairRoundTripCount*roundTrip
+	defer func() {
+		if time.Now().After(longSilenceTime) {
+			c.expectPong(pingTimeout)
+		}
+	}()
 	raceTime := min(pingTimeout, 3*hedgeDelay)
 	if delay := pingTimeout - raceTime; delay > 0 && !isSilentFor(delay) {
 		return count, err

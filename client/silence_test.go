@@ -132,6 +132,43 @@ func TestClientStaysIfItsServerAnswersFirst(t *testing.T) {
 	}
 }
 
+// delayedSocket delivers nothing to the server before retransmissionTime, as TCP does while it backs off.
+type delayedSocket struct {
+	net.Conn
+	retransmissionTime *atomic.Int64 // in Unix nanoseconds
+}
+
+func (s delayedSocket) Write(buffer []byte) (int, error) {
+	time.Sleep(time.Until(time.Unix(0, s.retransmissionTime.Load())))
+	return s.Conn.Write(buffer)
+}
+
+// SetWriteDeadline precedes only the close frame, which would time out.
+func (s delayedSocket) SetWriteDeadline(time.Time) error { return s.Close() }
+
+func TestClientLeavesASocketThatDeliversNothingAfterAnOutage(t *testing.T) {
+	// A heartbeat follows the end of the outage before the next dial does.
+	const outageTime = 6500 * time.Millisecond
+	for backoffTime, expected := range map[time.Duration][]error{13 * time.Second: {errUplinkStalled}, outageTime + hedgeDelay/2: nil} {
+		runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+			var retransmissionTime atomic.Int64
+			m.wrapSocket = func(socket net.Conn) net.Conn { return delayedSocket{socket, &retransmissionTime} }
+			m.connect(Options{URLs: testURLs[:1]})
+			m.wrapSocket = nil // a new socket has no backoff
+			retransmissionTime.Store(time.Now().Add(backoffTime).UnixNano())
+			server := m.servers[testURLs[0]]
+			server.delay = outageTime
+			_, err := m.client.Subscribe("tasks:list", nil, func(Update) {})
+			require.NoError(m.t, err)
+			m.advanceTime(outageTime)
+			server.delay = 0
+			m.advanceTime(2 * time.Second)
+			require.Equal(m.t, expected, m.disconnects)
+			require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]))
+		})
+	}
+}
+
 func TestDialsOfASilenceWaitForABusyServer(t *testing.T) {
 	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs[:2]})

@@ -11,7 +11,16 @@ Ending them at once was rejected: a phone leaves its server at each outage of 2 
 
 **Cost.** An action that is still running 10 s after such a silence reports `outcome_unknown`, even if its answer would have arrived.
 
-**Still open.** Nothing watches a server that the client has left for another reason, such as a move. If it is then paused, the action waits for it, or for the caller's timeout
-(`TestKnownIssueActionWaitsForAServerThatIsPausedAfterAMove`).
+**After a move.** Nothing watched a server that the client had left for another reason. If it was then paused, the action waited for ever. A client now dials that server every 10 s while it owes an answer.
+A race without a hello counts as a silence if it takes its whole 10 s, or if it is the 31st refused one in a row, since a server that shuts down refuses dials but finishes its actions. It counts only while the client's current connection works.
+The call is thus repeated at most 30 s after a pause. That costs one handshake per 10 s for each former server with pending actions.
 
-**Tests.** `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, and their counterparts in `actions.test.ts`.
+| Rejected | Why |
+|---|---|
+| A deadline | An action may run for an hour |
+| Polling `/healthz` | A browser has six HTTP/1.1 connections to a host, so six long actions would make a healthy server look silent |
+| Heartbeats in the action's response | React Native's `fetch` and buffering proxies hide them |
+
+Behind a load balancer, an action may run on another server than the socket's. The proxy's timeout ends that wait.
+
+**Tests.** `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, `TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails`, and their counterparts in `actions.test.ts`.

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { ActionServer } from "../src/client/action-server";
 import { runAction } from "../src/client/actions";
 import { Simulation } from "./support/simulation";
 
@@ -13,7 +14,7 @@ function runWithErrors(t: TestContext, ...codes: string[]): Promise<unknown> {
   });
   const findTarget = () => {
     if (codes.length > 0)
-      return { url: "http://server.invalid", token: "", timeMs: Date.now(), silence: new AbortController().signal };
+      return { url: "http://server.invalid", token: "", timeMs: Date.now(), server: new ActionServer() };
     controller.abort();
     return undefined;
   };
@@ -67,4 +68,34 @@ test("an action keeps its answer across a lost connection or a short silence", a
     assert.equal((await reply).value, "http://first.invalid/v1/action");
     client.close();
   }
+});
+
+for (const [fault, deadlineMs] of [
+  ["silent", 31_000],
+  ["refusing", 360_000],
+] as const) {
+  test(`an action is repeated after a server that the client has left is ${fault}`, async (t) => {
+    const { simulation, client, requests, reply } = await startActionInSimulation(t);
+    simulation.deliverMessage(JSON.stringify({ type: "move" }));
+    await simulation.advanceTime(1000);
+    simulation.hostFaults.set("first.invalid", "avoided");
+    await simulation.advanceTime(400_000);
+    assert.deepEqual([client.getConnectionState().url, requests.length], ["http://second.invalid", 1]);
+    simulation.hostFaults.set("first.invalid", fault);
+    await simulation.advanceTime(deadlineMs);
+    assert.equal(requests[1]?.body, requests[0]!.body);
+    requests[1]!.sendValue();
+    assert.equal((await reply).value, "http://second.invalid/v1/action");
+  });
+}
+
+test("a server that the client has left is dialed only for the pending actions of an active client", async (t) => {
+  const { simulation, client, requests, reply } = await startActionInSimulation(t);
+  client.pause();
+  await simulation.advanceTime(60_000);
+  requests[0]!.sendValue();
+  await reply;
+  client.resume();
+  await simulation.advanceTime(60_000);
+  assert.equal(simulation.dialedUrls.length, 2);
 });

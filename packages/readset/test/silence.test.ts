@@ -45,6 +45,34 @@ test("a client stays while no server answers, and disconnects when its race ends
   assert.match(String(client.getConnectionState().error), /sent nothing/);
 });
 
+test("a client leaves a socket that delivers nothing to the server after a long silence", async () => {
+  const { simulation, client, counts } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = Infinity;
+  simulation.stalledUplinkCount = 1;
+  void client.mutate("m:claim", {});
+  await simulation.advanceTime(7000);
+  simulation.silentSocketCount = 0;
+  simulation.deliverMessage(""); // before the next dial
+  await simulation.advanceTime(1500);
+  assert.equal(counts.request, 3);
+  assert.equal(simulation.openSocketCount, 1);
+});
+
+test("a client stays after a long silence if the answer to its ping waits behind a download", async () => {
+  const { simulation, counts } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = Infinity;
+  await simulation.advanceTime(7000);
+  const dialCount = simulation.dialedUrls.length;
+  for (let partCount = 0; partCount < 20; partCount++) {
+    simulation.deliverMessage(JSON.stringify({ type: "heartbeat", timeMs: 8100, lagMs: 2 }));
+    await simulation.advanceTime(500);
+  }
+  simulation.deliverMessage(JSON.stringify({ type: "heartbeat", timeMs: 9100 }));
+  simulation.silentSocketCount = 0;
+  await simulation.advanceTime(5000);
+  assert.deepEqual([counts.request, simulation.dialedUrls.length], [1, dialCount]);
+});
+
 test("a client whose dials all fail disconnects from a silent server after 3.3 s", async () => {
   const { simulation, client } = await connectInSimulation(listUrls(3));
   simulation.silentSocketCount = Infinity;

@@ -1,3 +1,4 @@
+import type { ActionServer } from "./action-server.js";
 import { getBackoffMs } from "./backoff.js";
 import { ReadsetError, toError } from "./errors.js";
 import { getAbortReason } from "./platform.js";
@@ -17,8 +18,7 @@ export interface ActionTarget {
   readonly token: string;
   /** The server's time of day. */
   readonly timeMs: number;
-  /** Aborts when the client leaves the server for its silence, and at no other end of the connection. */
-  readonly silence: AbortSignal;
+  readonly server: ActionServer;
 }
 
 export interface ActionCaller {
@@ -74,18 +74,17 @@ export async function runAction(
   }
 }
 
-/** Treats the answer as lost SILENT_ANSWER_TIMEOUT_MS after `target.silence` has aborted. */
+/** Treats the answer as lost SILENT_ANSWER_TIMEOUT_MS after a silence of the server. */
 async function sendRequestWithTimeout(target: ActionTarget, body: string, signal: AbortSignal) {
   const request = new AbortController();
   const abort = () => request.abort();
-  const startTimeout = () => void sleep(SILENT_ANSWER_TIMEOUT_MS, request.signal).then(abort);
   signal.addEventListener("abort", abort);
-  target.silence.addEventListener("abort", startTimeout);
+  const stopWatching = target.server.watch(() => void sleep(SILENT_ANSWER_TIMEOUT_MS, request.signal).then(abort));
   try {
     return await sendRequest(target, body, request.signal);
   } finally {
     signal.removeEventListener("abort", abort);
-    target.silence.removeEventListener("abort", startTimeout);
+    stopWatching();
     abort(); // clears the timer
   }
 }

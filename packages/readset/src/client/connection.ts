@@ -1,3 +1,4 @@
+import { ActionServer } from "./action-server.js";
 import type { ActionTarget } from "./actions.js";
 import { getBackoffMs, MAX_BACKOFF_MS } from "./backoff.js";
 import { DIAL_TIMEOUT_MS, Dialer, type DialRace } from "./dial.js";
@@ -48,8 +49,7 @@ type TimerName = "reconnect" | "authentication" | "token" | "failback" | "lease"
 interface Attempt {
   /** Its end also closes the attempt's dials. */
   readonly lifetime: AbortController;
-  /** See `ActionTarget.silence`. */
-  readonly silence: AbortController;
+  readonly actionServer: ActionServer;
   dialed?: DialedSocket;
   token: string;
   /** For the last token that the server has answered, unless that does not expire. */
@@ -93,7 +93,7 @@ export class Connection {
     listener: ConnectionListener,
   ) {
     this.#dialer = new Dialer(maxStalenessMs);
-    this.#watchdog = new Watchdog(this.#dialer);
+    this.#watchdog = new Watchdog(this.#dialer, this.clock);
     this.#servers = servers;
     this.#server = servers.first;
     this.#getToken = getToken;
@@ -112,8 +112,8 @@ export class Connection {
   get actionTarget(): ActionTarget | undefined {
     const timeMs = this.requireServerTimeMs();
     if (timeMs === undefined) return undefined;
-    const { token, silence } = this.#attempt!;
-    return { url: this.url, token, timeMs, silence: silence.signal };
+    const { token, actionServer } = this.#attempt!;
+    return { url: this.url, token, timeMs, server: actionServer };
   }
 
   /**
@@ -198,6 +198,8 @@ export class Connection {
     this.#attempt = undefined;
     attempt?.lifetime.abort();
     attempt?.dialed?.close();
+    const server = attempt?.dialed?.server;
+    if (server) attempt.actionServer.scheduleProbe(() => this.#probeServer(server));
     this.#successor?.close();
     this.#successor = undefined;
   }
@@ -205,7 +207,7 @@ export class Connection {
   async #connect(): Promise<void> {
     const attempt: Attempt = {
       lifetime: new AbortController(),
-      silence: new AbortController(),
+      actionServer: new ActionServer(),
       token: "",
       unsentText: "",
       lastKeepaliveMs: this.clock.readMs(),
@@ -241,6 +243,16 @@ export class Connection {
       // The time of the race counts towards the backoff.
       this.#failOver(attempt, toError(cause), dialedAt - performance.now());
     }
+  }
+
+  /** See `ProbeServer`. */
+  async #probeServer(server: Server): Promise<boolean | undefined> {
+    if (!this.isConnected) return undefined;
+    const { signal } = this.#attempt!.lifetime;
+    const race = { listCandidates: () => [server], isAcceptable: () => true };
+    const dialed = await this.#dialer.runRace(race, signal).catch(() => undefined);
+    dialed?.close();
+    return !dialed && (signal.aborted || this.isLapsed) ? undefined : dialed !== undefined;
   }
 
   #listCandidates(): Server[] {
@@ -334,6 +346,8 @@ export class Connection {
     const ping = lease.recordHeartbeat(nowMs, line);
     this.#dialer.recordRoundTrip(lease.roundTripMs, previousExpiryMs === -Infinity);
     if (nowMs < previousExpiryMs && (line.timeMs ?? 0) >= lease.maxStalenessMs) this.#watchdog.recordTimelyRenewal();
+    if (line.lagMs === undefined) this.#watchdog.recordPong();
+    else this.#watchdog.recordRenewal(lease.toClientTime(line.timeMs ?? 0));
     if (ping) attempt.dialed?.send(JSON.stringify(ping));
     if (nowMs >= previousExpiryMs || lease.expiryMs < previousExpiryMs) this.#checkLease(lease, true);
   }
@@ -356,11 +370,15 @@ export class Connection {
       sendPing: () => this.send({ type: "ping" }),
       listCandidates: () => this.#servers.listCandidates(this.#server),
       leaveServer: (successor) => {
-        attempt.silence.abort();
+        attempt.actionServer.reportSilence();
         this.#reconnect(createSilenceError(), 0, successor);
       },
+      replaceSocket: (successor) => {
+        const cause = new Error(`${this.url} sends again after a silence, but has not received the client's ping`);
+        this.#reconnect(cause, 0, successor);
+      },
       giveUp: () => {
-        attempt.silence.abort();
+        attempt.actionServer.reportSilence();
         this.#failOver(attempt, createSilenceError());
       },
     });

@@ -56,7 +56,7 @@ export class Lease {
 
   /** The time from which results are stale. */
   get expiryMs(): number {
-    return this.#completeMs === undefined ? -Infinity : this.#toClientTime(this.#completeMs) + this.maxStalenessMs;
+    return this.#completeMs === undefined ? -Infinity : this.toClientTime(this.#completeMs) + this.maxStalenessMs;
   }
 
   /** Returns a ping that the caller must send. */
@@ -74,11 +74,11 @@ export class Lease {
     if (timeMs === undefined) return undefined;
     if (ping.isPending && id === ping.id) {
       ping.isPending = false;
-      if (ping.sentAtMs > this.#toClientTime(timeMs)) this.#anchor = { clientMs: ping.sentAtMs, serverMs: timeMs };
+      if (ping.sentAtMs > this.toClientTime(timeMs)) this.#anchor = { clientMs: ping.sentAtMs, serverMs: timeMs };
     }
     if (lagMs !== undefined) this.#completeMs = timeMs - lagMs;
     if (ping.isPending) return undefined;
-    const delayMs = Math.max(1, nowMs - this.#toClientTime(timeMs));
+    const delayMs = Math.max(1, nowMs - this.toClientTime(timeMs));
     this.roundTripMs = Math.max(0, nowMs - this.#anchor!.clientMs - (timeMs - this.#anchor!.serverMs));
     const [toleranceMs, pingAgeMs] = [Math.floor(this.maxStalenessMs / 10), nowMs - ping.sentAtMs];
     this.#minRoundTripMs = Math.min(this.#minRoundTripMs, this.roundTripMs);
@@ -99,7 +99,7 @@ export class Lease {
   }
 
   /** Rounds down. */
-  #toClientTime(serverMs: number): number {
+  toClientTime(serverMs: number): number {
     if (!this.#anchor) return -Infinity;
     const elapsedMs = serverMs - this.#anchor.serverMs;
     return this.#anchor.clientMs + elapsedMs - Math.ceil(Math.abs(elapsedMs) / DRIFT_DIVISOR);

@@ -1,4 +1,5 @@
 import { HEDGE_DELAY_MS, type Dialer } from "./dial.js";
+import type { LeaseClock } from "./lease.js";
 import type { Server } from "./servers.js";
 import type { DialedSocket } from "./socket.js";
 import { StallTolerantTimer } from "./timer.js";
@@ -12,6 +13,8 @@ export interface WatchedConnection {
   listCandidates(): readonly Server[];
   /** The connection must use or close `successor`. */
   leaveServer(successor: DialedSocket): void;
+  /** As `leaveServer`, but only the direction towards the server has stalled. */
+  replaceSocket(successor: DialedSocket): void;
   /** No server has answered. */
   giveUp(): void;
 }
@@ -30,8 +33,20 @@ export class Watchdog {
    * looks like silence. The factor doubles with each connection that times out, until `recordTimelyRenewal`.
    */
   #timeoutFactor = 1;
+  /** When the last message arrived, on `clock`. */
+  #lastMessageMs = 0;
+  /** Set from the ping of a silence until the next message. */
+  #pingTimeoutMs: number | undefined;
+  /**
+   * Set while the ping of a long silence is unanswered. Each direction of TCP backs off by itself, so the client's lines
+   * may wait for as long again as the outage has lasted.
+   */
+  #uplinkCheck: { pongDeadlineMs: number; race?: AbortController } | undefined;
 
-  constructor(private readonly dialer: Dialer) {
+  constructor(
+    private readonly dialer: Dialer,
+    private readonly clock: LeaseClock,
+  ) {
     this.#timer = new StallTolerantTimer(dialer.maxStalenessMs / 2);
   }
 
@@ -42,6 +57,26 @@ export class Watchdog {
   stop(): void {
     this.#connection = undefined;
     this.#endSilence();
+    this.recordPong();
+  }
+
+  recordPong(): void {
+    this.#pingTimeoutMs = undefined;
+    this.#stopUplinkCheck();
+  }
+
+  /**
+   * Takes the time on `clock` at which the server sent a renewal. A pong that only waits behind a download precedes every
+   * later renewal, and so starts no race.
+   */
+  recordRenewal(sentAtMs: number): void {
+    const [check, connection] = [this.#uplinkCheck, this.#connection];
+    if (!check || !connection || check.race || sentAtMs < check.pongDeadlineMs) return;
+    const { signal } = (check.race = new AbortController());
+    void this.#findSuccessor(connection, signal).then((successor) => {
+      if (signal.aborted) successor?.close();
+      else if (successor) connection.replaceSocket(successor);
+    });
   }
 
   /** Reports that a connection has stayed current beyond its first results. */
@@ -54,6 +89,12 @@ export class Watchdog {
     const connection = this.#connection;
     this.#endSilence();
     if (!connection) return;
+    const nowMs = this.clock.readMs();
+    if (this.#pingTimeoutMs !== undefined && nowMs - this.#lastMessageMs > this.dialer.maxStalenessMs) {
+      this.#stopUplinkCheck();
+      this.#uplinkCheck = { pongDeadlineMs: nowMs + this.#pingTimeoutMs };
+    }
+    [this.#lastMessageMs, this.#pingTimeoutMs] = [nowMs, undefined];
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
     this.#timer.start(timeoutMs, () => this.#runAfter(this.#getBackoffMs(), () => this.#handleSilence(connection)));
   }
@@ -69,6 +110,7 @@ export class Watchdog {
     // A dial takes up to three round trips, so the race needs only that much of the ping's timeout. On a late or lossy
     // path, most silences end before then.
     const pingTimeoutMs = HEDGE_DELAY_MS + REPAIR_ROUND_TRIP_COUNT * this.dialer.roundTripMs;
+    this.#pingTimeoutMs = pingTimeoutMs;
     const raceMs = Math.min(pingTimeoutMs, 3 * HEDGE_DELAY_MS);
     this.#runAfter(pingTimeoutMs - raceMs, () => void this.#leaveSilentServer(connection, raceMs));
   }
@@ -77,15 +119,7 @@ export class Watchdog {
   async #leaveSilentServer(connection: WatchedConnection, pingTimeLeftMs: number): Promise<void> {
     const { signal } = (this.#silence = new AbortController());
     const pingDeadline = performance.now() + pingTimeLeftMs;
-    const race = {
-      listCandidates: () => connection.listCandidates(),
-      isAcceptable: ({ hello }: DialedSocket) => !hello.avoid,
-      acceptsAny: true,
-      isUrgent: true,
-      usesBackoff: true,
-      mayBeBalanced: connection.listCandidates().length === 1,
-    };
-    const successor = await this.dialer.runRace(race, signal).catch(() => undefined);
+    const successor = await this.#findSuccessor(connection, signal);
     if (signal.aborted) return successor?.close();
     signal.addEventListener("abort", () => successor?.close());
     const deadline = pingDeadline + (successor ? 0 : this.#timeoutFactor * this.dialer.maxStalenessMs);
@@ -95,6 +129,23 @@ export class Watchdog {
       if (successor) connection.leaveServer(successor);
       else connection.giveUp();
     });
+  }
+
+  #findSuccessor(connection: WatchedConnection, signal: AbortSignal): Promise<DialedSocket | undefined> {
+    const race = {
+      listCandidates: () => connection.listCandidates(),
+      isAcceptable: ({ hello }: DialedSocket) => !hello.avoid,
+      acceptsAny: true,
+      isUrgent: true,
+      usesBackoff: true,
+      mayBeBalanced: connection.listCandidates().length === 1,
+    };
+    return this.dialer.runRace(race, signal).catch(() => undefined);
+  }
+
+  #stopUplinkCheck(): void {
+    this.#uplinkCheck?.race?.abort();
+    this.#uplinkCheck = undefined;
   }
 
   /** Sets no timer for a delay of 0, since each takes a second in a hidden tab. */
