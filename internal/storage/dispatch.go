@@ -101,6 +101,8 @@ func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (
 		n.member.receive(to, message)
 	case *wire.Message_StoreReport, *wire.Message_StatusRequest:
 		n.directory.receive(to, message)
+	case *wire.Message_ReadImmutable:
+		n.regions.ReceiveImmutableRead(to, body.ReadImmutable)
 	case *wire.Message_RemovalNotice:
 		n.regions.ReceiveRemovalNotice(body.RemovalNotice)
 	case *wire.Message_WatermarksRequest:

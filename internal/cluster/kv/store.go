@@ -120,6 +120,9 @@ type ReadRange struct {
 	// CanSkip lets Store.Read leave this range unread once its other results have MinBytesBeforeSkip. A caller that
 	// does not know the sizes of many values can so bound its memory.
 	CanSkip bool
+	// IsImmutable declares that the range, which must be the only one, is a key under CatalogPrefix that only ever has one value. While its
+	// region has no leader, any replica that has the value answers, even if it has missed a delete.
+	IsImmutable bool
 }
 
 // MinBytesBeforeSkip is the size of a full reply of a region, after which the other ranges need another round trip anyway.

@@ -45,6 +45,14 @@ type regionRead struct {
 
 // Read implements kv.Store.
 func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if len(ranges) == 1 && ranges[0].IsImmutable {
+		return c.readImmutable(at, ranges[0], timeout)
+	}
+	return c.readFromLeaders(at, ranges, timeout)
+}
+
+// readFromLeaders fails with errNoLeader instead of waiting for the leader of an immutable key.
+func (c *Client) readFromLeaders(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	r := reader{clock: &c.clock, feed: c.feed, stamp: wire.NewStamp(at), ranges: ranges, results: make([]kv.ReadResult, len(ranges))}
 	for index, readRange := range ranges {
 		if hasKeys(readRange.Span) {
@@ -64,6 +72,9 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 		}
 		if len(r.unsentIndexes) == 0 && len(r.inFlight) == 0 {
 			return r.results, nil
+		}
+		if len(r.inFlight) == 0 && ranges[0].IsImmutable && r.router.table.findScanLeader(ranges[0]) == nil {
+			return nil, errNoLeader
 		}
 		wakeTime, wait := r.sendReads(), r.waitUntil
 		if len(r.unsentIndexes) == 0 {

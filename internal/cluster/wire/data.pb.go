@@ -482,6 +482,60 @@ func (x *ReadRange) GetExpiredAfter() uint64 {
 	return 0
 }
 
+// ReadImmutable asks any store for a key of the catalog that only ever has one value. A store keeps only committed values, so any
+// value that it has is that value, whether or not it leads the key's region, or is current. Answer: ReadReply, or none without a value.
+type ReadImmutable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadImmutable) Reset() {
+	*x = ReadImmutable{}
+	mi := &file_data_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadImmutable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadImmutable) ProtoMessage() {}
+
+func (x *ReadImmutable) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadImmutable.ProtoReflect.Descriptor instead.
+func (*ReadImmutable) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadImmutable) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReadImmutable) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Ingest stores pairs of a restore at the timestamp of stamp, without a transaction, an intent or a change in the feed. Answer: Done.
 //
 // That is safe because stamp has kv.RestoringFlag. No server reads a table, or caches one, until a later stamp. And a leader refuses the
@@ -498,7 +552,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +564,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +577,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{6}
+	return file_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ingest) GetRegionId() uint64 {
@@ -557,7 +611,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +623,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +636,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{7}
+	return file_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetResults() []*ReadResult {
@@ -608,7 +662,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +674,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +687,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
+	return file_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResult) GetPairs() []byte {
@@ -698,7 +752,7 @@ type MergeAttempt struct {
 
 func (x *MergeAttempt) Reset() {
 	*x = MergeAttempt{}
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +764,7 @@ func (x *MergeAttempt) String() string {
 func (*MergeAttempt) ProtoMessage() {}
 
 func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +777,7 @@ func (x *MergeAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeAttempt.ProtoReflect.Descriptor instead.
 func (*MergeAttempt) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9}
+	return file_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeAttempt) GetTargetId() uint64 {
@@ -759,7 +813,7 @@ type OracleTerm struct {
 
 func (x *OracleTerm) Reset() {
 	*x = OracleTerm{}
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +825,7 @@ func (x *OracleTerm) String() string {
 func (*OracleTerm) ProtoMessage() {}
 
 func (x *OracleTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +838,7 @@ func (x *OracleTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OracleTerm.ProtoReflect.Descriptor instead.
 func (*OracleTerm) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10}
+	return file_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OracleTerm) GetId() uint64 {
@@ -847,7 +901,10 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"part_bytes\x18! \x01(\x04R\tpartBytes\x12#\n" +
 	"\ris_background\x18\" \x01(\bR\fisBackground\x12#\n" +
-	"\rexpired_after\x18# \x01(\x04R\fexpiredAfter\"v\n" +
+	"\rexpired_after\x18# \x01(\x04R\fexpiredAfter\"?\n" +
+	"\rReadImmutable\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"v\n" +
 	"\x06Ingest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12)\n" +
@@ -889,7 +946,7 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_data_proto_goTypes = []any{
 	(*Stamp)(nil),         // 0: readset.Stamp
 	(*Span)(nil),          // 1: readset.Span
@@ -897,12 +954,13 @@ var file_data_proto_goTypes = []any{
 	(*Replica)(nil),       // 3: readset.Replica
 	(*Read)(nil),          // 4: readset.Read
 	(*ReadRange)(nil),     // 5: readset.ReadRange
-	(*Ingest)(nil),        // 6: readset.Ingest
-	(*ReadReply)(nil),     // 7: readset.ReadReply
-	(*ReadResult)(nil),    // 8: readset.ReadResult
-	(*MergeAttempt)(nil),  // 9: readset.MergeAttempt
-	(*OracleTerm)(nil),    // 10: readset.OracleTerm
-	(*TransactionID)(nil), // 11: readset.TransactionID
+	(*ReadImmutable)(nil), // 6: readset.ReadImmutable
+	(*Ingest)(nil),        // 7: readset.Ingest
+	(*ReadReply)(nil),     // 8: readset.ReadReply
+	(*ReadResult)(nil),    // 9: readset.ReadResult
+	(*MergeAttempt)(nil),  // 10: readset.MergeAttempt
+	(*OracleTerm)(nil),    // 11: readset.OracleTerm
+	(*TransactionID)(nil), // 12: readset.TransactionID
 }
 var file_data_proto_depIdxs = []int32{
 	3,  // 0: readset.Region.replicas:type_name -> readset.Replica
@@ -910,8 +968,8 @@ var file_data_proto_depIdxs = []int32{
 	5,  // 2: readset.Read.ranges:type_name -> readset.ReadRange
 	1,  // 3: readset.ReadRange.span:type_name -> readset.Span
 	0,  // 4: readset.Ingest.stamp:type_name -> readset.Stamp
-	8,  // 5: readset.ReadReply.results:type_name -> readset.ReadResult
-	11, // 6: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
+	9,  // 5: readset.ReadReply.results:type_name -> readset.ReadResult
+	12, // 6: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -931,7 +989,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

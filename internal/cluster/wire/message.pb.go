@@ -146,6 +146,7 @@ type Message struct {
 	//	*Message_RenewLease
 	//	*Message_FindCommits
 	//	*Message_FoundCommits
+	//	*Message_ReadImmutable
 	//	*Message_MergeStep
 	//	*Message_Ingest
 	//	*Message_AdoptStore
@@ -548,6 +549,15 @@ func (x *Message) GetFoundCommits() *FoundCommits {
 	return nil
 }
 
+func (x *Message) GetReadImmutable() *ReadImmutable {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ReadImmutable); ok {
+			return x.ReadImmutable
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetMergeStep() *MergeStep {
 	if x != nil {
 		if x, ok := x.Body.(*Message_MergeStep); ok {
@@ -740,6 +750,10 @@ type Message_FoundCommits struct {
 	FoundCommits *FoundCommits `protobuf:"bytes,40,opt,name=found_commits,json=foundCommits,proto3,oneof"`
 }
 
+type Message_ReadImmutable struct {
+	ReadImmutable *ReadImmutable `protobuf:"bytes,41,opt,name=read_immutable,json=readImmutable,proto3,oneof"`
+}
+
 type Message_MergeStep struct {
 	MergeStep *MergeStep `protobuf:"bytes,50,opt,name=merge_step,json=mergeStep,proto3,oneof"`
 }
@@ -831,6 +845,8 @@ func (*Message_RenewLease) isMessage_Body() {}
 func (*Message_FindCommits) isMessage_Body() {}
 
 func (*Message_FoundCommits) isMessage_Body() {}
+
+func (*Message_ReadImmutable) isMessage_Body() {}
 
 func (*Message_MergeStep) isMessage_Body() {}
 
@@ -967,7 +983,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xa0\x13\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xe1\x13\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -1019,7 +1035,8 @@ const file_message_proto_rawDesc = "" +
 	"\vrenew_lease\x18& \x01(\v2\x13.readset.RenewLeaseH\x00R\n" +
 	"renewLease\x129\n" +
 	"\ffind_commits\x18' \x01(\v2\x14.readset.FindCommitsH\x00R\vfindCommits\x12<\n" +
-	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x123\n" +
+	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommits\x12?\n" +
+	"\x0eread_immutable\x18) \x01(\v2\x16.readset.ReadImmutableH\x00R\rreadImmutable\x123\n" +
 	"\n" +
 	"merge_step\x182 \x01(\v2\x12.readset.MergeStepH\x00R\tmergeStep\x12)\n" +
 	"\x06ingest\x187 \x01(\v2\x0f.readset.IngestH\x00R\x06ingest\x126\n" +
@@ -1109,10 +1126,11 @@ var file_message_proto_goTypes = []any{
 	(*RenewLease)(nil),         // 37: readset.RenewLease
 	(*FindCommits)(nil),        // 38: readset.FindCommits
 	(*FoundCommits)(nil),       // 39: readset.FoundCommits
-	(*MergeStep)(nil),          // 40: readset.MergeStep
-	(*Ingest)(nil),             // 41: readset.Ingest
-	(*AdoptStore)(nil),         // 42: readset.AdoptStore
-	(*AdoptionState)(nil),      // 43: readset.AdoptionState
+	(*ReadImmutable)(nil),      // 40: readset.ReadImmutable
+	(*MergeStep)(nil),          // 41: readset.MergeStep
+	(*Ingest)(nil),             // 42: readset.Ingest
+	(*AdoptStore)(nil),         // 43: readset.AdoptStore
+	(*AdoptionState)(nil),      // 44: readset.AdoptionState
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1153,16 +1171,17 @@ var file_message_proto_depIdxs = []int32{
 	37, // 35: readset.Message.renew_lease:type_name -> readset.RenewLease
 	38, // 36: readset.Message.find_commits:type_name -> readset.FindCommits
 	39, // 37: readset.Message.found_commits:type_name -> readset.FoundCommits
-	40, // 38: readset.Message.merge_step:type_name -> readset.MergeStep
-	41, // 39: readset.Message.ingest:type_name -> readset.Ingest
-	42, // 40: readset.Message.adopt_store:type_name -> readset.AdoptStore
-	43, // 41: readset.Message.adoption_state:type_name -> readset.AdoptionState
-	0,  // 42: readset.Failure.code:type_name -> readset.Failure.Code
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	40, // 38: readset.Message.read_immutable:type_name -> readset.ReadImmutable
+	41, // 39: readset.Message.merge_step:type_name -> readset.MergeStep
+	42, // 40: readset.Message.ingest:type_name -> readset.Ingest
+	43, // 41: readset.Message.adopt_store:type_name -> readset.AdoptStore
+	44, // 42: readset.Message.adoption_state:type_name -> readset.AdoptionState
+	0,  // 43: readset.Failure.code:type_name -> readset.Failure.Code
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1215,6 +1234,7 @@ func file_message_proto_init() {
 		(*Message_RenewLease)(nil),
 		(*Message_FindCommits)(nil),
 		(*Message_FoundCommits)(nil),
+		(*Message_ReadImmutable)(nil),
 		(*Message_MergeStep)(nil),
 		(*Message_Ingest)(nil),
 		(*Message_AdoptStore)(nil),

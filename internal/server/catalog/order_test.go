@@ -70,20 +70,30 @@ func TestDelayedGoDeployCannotReplaceALaterOne(t *testing.T) {
 	require.ErrorContains(t, err, "a later deploy replaced this one")
 }
 
-// storeWithoutCatalog has lost the region of the catalog.
-type storeWithoutCatalog struct{ kv.Store }
+// storeWithoutCatalog has lost the majority of the region of the catalog.
+type storeWithoutCatalog struct {
+	kv.Store
+	hasReplica bool
+}
 
 func (s storeWithoutCatalog) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	if ranges[0].Span.Start[0] == kv.CatalogPrefix {
+	if ranges[0].Span.Start[0] == kv.CatalogPrefix && (!ranges[0].IsImmutable || !s.hasReplica) {
 		return nil, kv.ErrUnavailable
 	}
 	return s.Store.Read(at, ranges, timeout)
 }
 
-func TestKnownIssueStartingServerNeedsTheRegionOfTheCatalog(t *testing.T) {
+func TestStartingServerNeedsNoMajorityOfTheCatalogsRegion(t *testing.T) {
 	c := newCluster(t)
 	c.startLoadedNode(0)
-	_, err := catalogtest.Start(t, catalog.Config{LoadBundle: loadBundle, Store: storeWithoutCatalog{c.store}}).Call("items:version", "")
+	_, err := catalogtest.Start(t, catalog.Config{LoadBundle: loadBundle, Store: storeWithoutCatalog{c.store, true}}).Call("items:version", "")
+	require.NoError(t, err)
+}
+
+func TestKnownIssueStartingServerNeedsAReplicaOfTheCatalog(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(0)
+	_, err := catalogtest.Start(t, catalog.Config{LoadBundle: loadBundle, Store: storeWithoutCatalog{c.store, false}}).Call("items:version", "")
 	require.True(t, err == nil || errors.Is(err, kv.ErrUnavailable), err)
 	knownissue.ExpectFailure(t, err)
 }

@@ -245,6 +245,16 @@ func decodeRecord(encoded []byte) (*record, error) {
 	return &decoded, nil
 }
 
+// readImmutableValue reads a record, whose key has its version, or a chunk, whose key has the hash of its bundle. It needs only one
+// replica of the catalog's region.
+func readImmutableValue(store kv.Store, at kv.Stamp, key []byte) ([]byte, error) {
+	results, err := store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}, IsImmutable: true}}, storageTimeout)
+	if err != nil || len(results[0].Pairs) == 0 {
+		return nil, err
+	}
+	return results[0].Pairs[0].Value, nil
+}
+
 func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if at.CatalogVersion == 0 {
 		return &record{}, nil
@@ -252,7 +262,7 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if err := function.CheckNotRestoring(at); err != nil {
 		return nil, err
 	}
-	encoded, err := kv.ReadValue(store, at, getRecordKey(at.CatalogVersion), storageTimeout)
+	encoded, err := readImmutableValue(store, at, getRecordKey(at.CatalogVersion))
 	if err == nil && encoded == nil {
 		err = kv.ErrSnapshotTooOld // the version was replaced and its record deleted
 	}
@@ -265,7 +275,7 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 func readBundle(store kv.Store, at kv.Stamp, stored component) ([]byte, error) {
 	var bundle []byte
 	for chunkIndex := range stored.ChunkCount {
-		chunk, err := kv.ReadValue(store, at, getChunkKey(stored.Version, chunkIndex), storageTimeout)
+		chunk, err := readImmutableValue(store, at, getChunkKey(stored.Version, chunkIndex))
 		if err != nil {
 			return nil, fmt.Errorf("read bundle %s: %w", stored.Version, err)
 		}

@@ -51,6 +51,7 @@ type Table struct {
 	maxRequestMillis  atomic.Uint64
 	isClosed          atomic.Bool
 	hasAbsorbedActors atomic.Bool // in all
+	immutableReadFlow batch.Flow
 
 	mutex      sync.RWMutex
 	byRegionID map[uint64]*actor
