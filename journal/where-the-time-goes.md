@@ -163,7 +163,7 @@ Other runs, at 135b38f5 with one setting changed: CUBIC instead of BBR, 95 / 385
 
 | Row | Obstacle, and its measurement | Expected failure |
 |---|---|---|
-| Claim p50 of 40 ms | Any program's round trip from a loaded server takes 9 ms, so six of them and nothing else take over 40. Ours are the feed's poll, and a timestamp of 2.8 round trips of a store | `ValueWaitsForTheNextPollOfABusyFeed`, [since fixed](bugs/slow-system-voters.md) |
+| Claim p50 of 40 ms | Any program's round trip from a loaded server takes 9 ms, so six of them and nothing else take over 40. Ours are the feed's poll, and a timestamp of 2.8 round trips of a store | `ValueWaitsForTheNextPollOfABusyFeed`. [Slow voters](bugs/slow-system-voters.md) have since been fixed |
 | Claim p99 of 150 ms | The network's own p99 is 26 to 102 ms for one round trip, and the generators lag by 30 to 69 ms. Two to five servers of twelve lose over 2 cores, and only one may shed | `ServerOnASlowLinkMovesItsClientsSlowly` |
 | 340,000 sockets | A socket costs 5 packets a second. A server's tunnel then carries 76,000, with a round trip of 13 ms. Heartbeats are a quarter of the writes, and the bound of 2 s needs them | `NearlyFullLinkStaysCongestedAfterALongStall` |
 | A server, a zone, the slowest answer | A server with a backlog gets 4.2 to 4.5 of its 8 cores: the host takes 1, and 2 threads wait in the kernel while 1.5 cores idle. Its steady load needs 2.7, and 1.5 times that after a zone | `MassResumeMissesItsDeadline` |

@@ -3,7 +3,6 @@ package integration
 import (
 	"bytes"
 	"encoding/hex"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -11,13 +10,12 @@ import (
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/tools/localcluster"
 )
 
 func TestManualSplitIsKeptOrRefused(t *testing.T) {
 	t.Parallel()
 	for _, version := range []clusterversion.Version{clusterversion.Merges - 1, clusterversion.Merges} {
-		c := startCluster(t, localcluster.Options{StorageNodeCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(version)}})
+		c := startClusterWithVersion(t, version)
 		_, splitErr := c.runAdminCommand("region", "split", "--key", hex.EncodeToString(getKey("m")))
 		status, err := c.client.GetStatus(testTimeout)
 		require.NoError(t, err)

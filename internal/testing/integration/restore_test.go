@@ -14,7 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -96,4 +99,27 @@ func TestRestoredClusterRunsScheduledActionsOnlyAfterResume(t *testing.T) {
 	_, err = runServerCommand(t, target, "job", "resume")
 	require.NoError(t, err)
 	waitUntil(t, "the action has run", func() bool { return requestCount.Load() > 0 })
+}
+
+func startClusterWithVersion(t *testing.T, version clusterversion.Version) *testCluster {
+	return startCluster(t, localcluster.Options{StorageNodeCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(version)}})
+}
+
+func TestBackupOfAnAppNeedsTheClusterVersionOfItsSource(t *testing.T) {
+	t.Parallel()
+	source, directory := startClusterWithVersion(t, clusterversion.Latest), t.TempDir()
+	require.NoError(t, source.client.ActivateCatalog(0, 1, testTimeout))
+	source.requireAdminCommand("backup", directory)
+	_, err := startClusterWithVersion(t, clusterversion.Latest-1).runAdminCommand("restore", directory)
+	require.ErrorContains(t, err, fmt.Sprint("the backup needs cluster version ", clusterversion.Latest))
+}
+
+func TestRestoreForServersThatCannotPauseLeavesNoPause(t *testing.T) {
+	t.Parallel()
+	_, directory := createSmallBackup(t)
+	target := startClusterWithVersion(t, clusterversion.BulkJobs)
+	require.Contains(t, target.requireAdminCommand("restore", directory), "cannot pause scheduled actions")
+	stored, err := kv.ReadValue(target.client, target.getFreshStamp(), keyspace.PausedActionsKey, testTimeout)
+	require.NoError(t, err)
+	require.Nil(t, stored)
 }

@@ -79,6 +79,25 @@ func listArchive(ctx context.Context, location Location) (*archive, error) {
 	return a, nil
 }
 
+// listGrowingArchive is listArchive for a reader beside a running backup. A listing is no snapshot: of two segments that are created
+// during it, it can have only the later. So a gap counts only if a second listing, which begins after that segment exists, has it too.
+func listGrowingArchive(ctx context.Context, location Location) (*archive, error) {
+	files, err := listArchive(ctx, location)
+	if err != nil || len(files.segments) == 0 {
+		return files, err
+	}
+	last := files.findLastSegment().to
+	if _, end, _ := files.findChain(min(files.segments[0].from, cmp.Or(files.findFull(last), last)), last); end == last {
+		return files, nil
+	}
+	later, err := listArchive(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	files.segments = slices.DeleteFunc(later.segments, func(segment segmentRange) bool { return segment.to > last })
+	return files, nil
+}
+
 func (a *archive) isEmpty() bool { return !a.hasMarker && len(a.lastTimestamps) == 0 }
 
 // getNewestTime returns the end of the last segment or full backup, or 0.

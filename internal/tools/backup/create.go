@@ -114,8 +114,9 @@ func (c *creation) copyDatabase(ctx context.Context) (_ *Manifest, err error) {
 	if manifest.HasLifetimes {
 		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.Expiry)
 	}
-	if c.stamp.CatalogVersion != 0 && client.GetClusterVersion() >= clusterversion.GroupVersions { // the catalog may require it
-		manifest.MinClusterVersion = max(manifest.MinClusterVersion, clusterversion.GroupVersions)
+	// The catalog and the servers' records may have any format that the cluster version allowed at the stamp.
+	if version := status.Info.GetClusterVersion(); c.stamp.CatalogVersion != 0 && version > clusterversion.Initial {
+		manifest.MinClusterVersion = max(manifest.MinClusterVersion, version)
 	}
 	if err := manifest.addRequests(ctx, c.location, fmt.Sprintf("%016x", c.id), requests); err != nil {
 		return nil, err

@@ -51,6 +51,8 @@ type Manifest struct {
 	archiveIdentity
 	// LogSegmentCount is set by Verify and Restore, if so many segments of a continuous backup lead from Chunks to Timestamp.
 	LogSegmentCount int `json:"-"`
+	// AreActionsPaused is set by Restore, unless the cluster version is too low for that.
+	AreActionsPaused bool `json:"-"`
 }
 
 // archiveIdentity is in each full backup and segment of a continuous backup, except in those of release 7038974d. A file

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -397,4 +398,31 @@ func TestRestoreOfALogWaitsForARequestThatIsSlightlyAhead(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, commitWithRetries(t, target, request), kv.ErrRequestExpired)
 	require.NoError(t, commitRequest(t, target, 0))
+}
+
+// racingLocation hides hiddenName from its first listing, like a pass over a directory during which that file was created.
+type racingLocation struct {
+	Location
+	hiddenName string
+}
+
+func (r *racingLocation) listFiles(ctx context.Context) ([]string, error) {
+	names, err := r.Location.listFiles(ctx)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == r.hiddenName })
+	r.hiddenName = ""
+	return names, err
+}
+
+func TestSegmentThatOneListingMissesIsNoDamage(t *testing.T) {
+	t.Parallel()
+	source, location := startEmptyCluster(t), directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	for range 3 {
+		b.logPairs(newRow("v"))
+	}
+	for _, segment := range b.listArchive().segments[:2] {
+		manifest, _, err := Verify(t.Context(), &racingLocation{location, segment.getName()}, Options{})
+		require.NoError(t, err)
+		require.Equal(t, b.end.Timestamp, manifest.Timestamp)
+	}
 }

@@ -37,7 +37,7 @@ func findArchive(ctx context.Context, location Location) (*archive, error) {
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
 	}
-	files, err := listArchive(ctx, location)
+	files, err := listGrowingArchive(ctx, location)
 	if err != nil || files.isEmpty() {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/server/keyspace"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 )
@@ -29,6 +30,9 @@ const (
 
 	// maxRequestLead is how far ahead the servers that wrote format version 1 let a request be dated.
 	maxRequestLead = 24 * time.Hour
+	// minPauseVersion is the cluster version from which every server knows keyspace.PausedActionsKey. Older servers can neither obey nor
+	// delete that key, and it would stop the actions at their next upgrade.
+	minPauseVersion = clusterversion.LifetimeExtensions
 )
 
 var errNotEmpty = errors.New("the cluster is not empty: restore into a new cluster, before any server starts")
@@ -212,7 +216,11 @@ func (r *restoration) finish(ctx context.Context, point *restorePoint) error {
 		return err
 	}
 	record := keyspace.RestoreRecord{BackupTimestamp: manifest.Timestamp, EndTimestamp: end.Timestamp}
-	if err := r.writePairs(ctx, []kv.Pair{{Key: keyspace.PausedActionsKey, Value: []byte{1}}, record.ToPair()}); err != nil {
+	pairs := []kv.Pair{record.ToPair()}
+	if manifest.AreActionsPaused = r.client.GetClusterVersion() >= minPauseVersion; manifest.AreActionsPaused {
+		pairs = slices.Insert(pairs, 0, kv.Pair{Key: keyspace.PausedActionsKey, Value: []byte{1}})
+	}
+	if err := r.writePairs(ctx, pairs); err != nil {
 		return err
 	}
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())

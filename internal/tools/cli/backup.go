@@ -88,7 +88,11 @@ func newRestoreCommand() *cobra.Command {
 		if catalog.HasUnfinishedDeploy(session.Client) {
 			session.printLine("A deploy was in progress at that time. It is canceled; deploy again if you want it.")
 		}
-		session.printLine("Scheduled actions are paused. Unless this cluster is a copy for tests, start a server and run `readset job resume`.")
+		if manifest.AreActionsPaused {
+			session.printLine("Scheduled actions are paused. Unless this cluster is a copy for tests, start a server and run `readset job resume`.")
+		} else {
+			session.printLine("Cluster version %d cannot pause scheduled actions. They run as soon as a server starts.", session.GetClusterVersion())
+		}
 		return nil
 	})
 }
