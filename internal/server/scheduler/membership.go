@@ -70,6 +70,11 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 	if q := s.queriesByKey[key]; q != nil {
 		return q
 	}
+	return s.addQuery(called, claimNames, key)
+}
+
+// addQuery creates a query, which new subscribers join unless another query has its key.
+func (s *Scheduler) addQuery(called invocation, claimNames []string, key string) *query {
 	q := &query{scheduler: s, id: uint32(len(s.queries)), invocation: called, membership: membership{claimNames: claimNames, key: key}}
 	if called.minInterval > 0 {
 		q.throttle = &throttle{}
@@ -81,8 +86,20 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 		s.queries = append(s.queries, q)
 	}
 	q.cell = s.cells.resetCell(q.id)
-	s.queriesByKey[key] = q
+	s.listQuery(q)
 	return q
+}
+
+func (s *Scheduler) listQuery(q *query) {
+	if s.queriesByKey[q.key] == nil {
+		s.queriesByKey[q.key] = q
+	}
+}
+
+func (s *Scheduler) unlistQuery(q *query) {
+	if s.queriesByKey[q.key] == q {
+		delete(s.queriesByKey, q.key)
+	}
 }
 
 func (s *Scheduler) removeQuery(q *query) {
@@ -96,9 +113,7 @@ func (s *Scheduler) removeQuery(q *query) {
 	s.index.Remove(q.id)
 	s.queries[q.id] = nil
 	s.freeIDs = append(s.freeIDs, q.id)
-	if s.queriesByKey[q.key] == q {
-		delete(s.queriesByKey, q.key)
-	}
+	s.unlistQuery(q)
 }
 
 func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
@@ -198,18 +213,26 @@ func (q *query) findPayer() (payer *batch.Flow) {
 
 // regroupMembers handles a run for identity that read other claims than q.claimNames. It returns
 // the members whose claims are the same, to whom alone the result applies, and moves the others to
-// their own queries. If a query for the same claims exists, all members move and q is removed.
+// their own queries. If a query for the same claims exists, all members move and q is removed. Members with a
+// minimum interval that have had a result join no existing query, since its next push would be too early for them.
 func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity function.Identity, label kv.Stamp) []*Subscription {
 	q.profile.recordClaimSet(claimNames)
-	delete(s.queriesByKey, q.key)
+	s.unlistQuery(q)
 	q.claimNames, q.key = claimNames, q.formatKey(claimNames, identity)
-	if s.queriesByKey[q.key] == nil {
-		s.queriesByKey[q.key] = q
+	s.listQuery(q)
+	destinations := s.queriesByKey
+	if q.throttle != nil && q.current.result != nil {
+		destinations = map[string]*query{q.key: q}
 	}
 	pendingSince := s.getChangeTime(pendingChange{q.pendingSince, q.getOldestChange()})
 	var matching []*Subscription
 	for _, u := range q.filterMembers(q.members) {
-		destination := s.findQueryByClaims(q.invocation, claimNames, u.request.Identity)
+		key := q.formatKey(claimNames, u.request.Identity)
+		destination := destinations[key]
+		if destination == nil {
+			destination = s.addQuery(q.invocation, claimNames, key)
+			destinations[key] = destination
+		}
 		if destination.key == q.key {
 			matching = append(matching, u)
 		}

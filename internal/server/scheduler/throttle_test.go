@@ -128,3 +128,36 @@ func TestBarriersOfSlowMembersKeepTheMinInterval(t *testing.T) {
 		require.LessOrEqual(t, len(r.getEvents()), 2*intervalCount, "one change for each member and interval")
 	})
 }
+
+func TestRegroupedSubscriptionKeepsItsMinInterval(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const writePeriod = 100 * time.Millisecond
+		f.program["view"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			if len(outcome.Value) == 0 {
+				outcome.ClaimsRead = []string{"sub"}
+			}
+			return outcome, err
+		}}
+		var second *recorder
+		for _, subject := range []string{"first", "second"} {
+			request := newThrottledRequest("view", "a")
+			request.Identity = function.Identity{"sub": subject}
+			second = f.subscribe(request)
+			sleepFor(minInterval * 3 / 10)
+		}
+		var changeTimes []time.Duration
+		for index := range int(3 * minInterval / writePeriod) {
+			label := second.getLabel()
+			f.write("a", strconv.Itoa(index))
+			sleepFor(writePeriod)
+			f.requireComplete(second)
+			if second.getLabel() > label {
+				changeTimes = append(changeTimes, f.host.Now())
+			}
+		}
+		require.GreaterOrEqual(t, len(changeTimes), 2)
+		require.GreaterOrEqual(t, changeTimes[1]-changeTimes[0], minInterval-writePeriod)
+		require.NotContains(t, second.getEvents(), "stale")
+	})
+}
