@@ -14,6 +14,7 @@ One machine has neither 60 stores nor a cost for each packet, and a third of the
 4. Do 340,000 sockets hold on 36 servers, now that a stalled client stays with its server? That takes 34 generators or more.
 5. What happens with data beyond the caches, on a disk with few operations a second? Three stores answer that.
 6. What do all changes gain together? Only alternating runs on the same machines can say.
+7. Does the failure of one of 60 stores, or of the oracle's, stay within 1.5 s for pushes and 3 s for answers? With 7038974d the oracle's missed that, and only at this size.
 
 ## The limit
 
