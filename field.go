@@ -14,7 +14,7 @@ import (
 // which a query has not called Get, the server patches the query's result instead of running the query again.
 //
 // A Field is stored and encoded as its T, so changing a field of a row between T and Field[T] needs no migration.
-// Do not inspect the Field of a row through reflection, as reflect.DeepEqual does; compare the results of Get.
+// Compare the results of Get: a run that uses reflection on a Field is not patched, and reflect.DeepEqual tells a zero value in a row from a new one.
 type Field[T string | bool | int | int64 | float64] struct {
 	traced codec.Traced[T]
 }

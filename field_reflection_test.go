@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/server/patch"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
@@ -26,13 +28,23 @@ var labelComparisons = map[string]func(first, second readset.Field[string]) bool
 		type summary struct{ label readset.Field[string] }
 		return fmt.Sprint(summary{first}) == fmt.Sprint(summary{second})
 	},
+	"other goroutine": func(first, second readset.Field[string]) bool {
+		isEqual := make(chan bool)
+		go func() { isEqual <- reflect.DeepEqual(first, second) }()
+		return <-isEqual
+	},
+}
+
+// compareInternalValues names the unexported members of a Field, so that only a check of a patch can notice it.
+func compareInternalValues(first, second readset.Field[string]) bool {
+	return reflect.ValueOf(first).Field(0).FieldByName("value").String() == reflect.ValueOf(second).Field(0).FieldByName("value").String()
 }
 
 // startLabelComparison subscribes to a comparison of two labels, which are equal at first.
-func startLabelComparison(a *liveApp, name string, patchCheckInterval uint64) (setEqual func(isEqual bool) (result string)) {
+func startLabelComparison(a *liveApp, compare func(first, second readset.Field[string]) bool, patchCheckInterval uint64) (setEqual func(isEqual bool) (result string)) {
 	readset.Query(a.App, "meters:compare", func(ctx *readset.QueryContext, _ struct{}) (bool, error) {
 		rows, err := a.meters.Query(ctx).Collect()
-		return len(rows) == 2 && labelComparisons[name](rows[0].Label, rows[1].Label), err
+		return len(rows) == 2 && compare(rows[0].Label, rows[1].Label), err
 	})
 	a.start(patchCheckInterval)
 	second := newMeter("true", 0)
@@ -50,11 +62,13 @@ func startLabelComparison(a *liveApp, name string, patchCheckInterval uint64) (s
 }
 
 func TestFirstPatchesOfAQueryThatUsesReflectionAreRight(t *testing.T) {
-	for name := range labelComparisons {
+	comparisons := maps.Clone(labelComparisons)
+	comparisons["internal values"] = compareInternalValues
+	for name, compare := range comparisons {
 		t.Run(name, func(t *testing.T) {
 			a := newLiveApp(t)
 			a.initialPatchCheckCount = scheduler.DefaultInitialPatchCheckCount
-			setEqual := startLabelComparison(a, name, scheduler.DefaultPatchCheckInterval)
+			setEqual := startLabelComparison(a, compare, scheduler.DefaultPatchCheckInterval)
 			for _, isEqual := range []bool{true, true, true, false, true, false} {
 				require.Equal(t, strconv.FormatBool(isEqual), setEqual(isEqual))
 			}
@@ -64,22 +78,76 @@ func TestFirstPatchesOfAQueryThatUsesReflectionAreRight(t *testing.T) {
 
 func TestPatchChecksNoticePeriodicMismatches(t *testing.T) {
 	a := newLiveApp(t)
-	setEqual := startLabelComparison(a, "two rows", 2)
+	setEqual := startLabelComparison(a, compareInternalValues, 2)
 	for writeIndex := range 64 {
 		setEqual(writeIndex%2 == 0)
 	}
 	require.Positive(t, a.getCount("patch_mismatches"))
 }
 
-func TestKnownIssueUncheckedPatchMissesReflection(t *testing.T) {
-	setEqual := startLabelComparison(newLiveApp(t), "two rows", math.MaxUint64)
-	var violation error
-	for _, isEqual := range []bool{true, true, true, true, false} {
-		if result := setEqual(isEqual); result != strconv.FormatBool(isEqual) {
-			violation = fmt.Errorf("the subscription has %s, expected %t", result, isEqual)
-		}
+func skipUnlessReflectionIsDetected(t *testing.T) {
+	if !patch.CanDetectReflection() {
+		t.Skip("the system has no /proc/self/pagemap")
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestUncheckedPushesOfAQueryThatUsesReflectionAreRight(t *testing.T) {
+	skipUnlessReflectionIsDetected(t)
+	for name, compare := range labelComparisons {
+		t.Run(name, func(t *testing.T) {
+			a := newLiveApp(t)
+			setEqual := startLabelComparison(a, compare, math.MaxUint64)
+			for _, isEqual := range []bool{true, true, true, true, false, false, true} {
+				require.Equal(t, strconv.FormatBool(isEqual), setEqual(isEqual))
+			}
+			require.Zero(t, a.getCount("patch_mismatches"))
+		})
+	}
+}
+
+func TestUncheckedPushesOfAQueryThatComparesRawResultsAreRight(t *testing.T) {
+	skipUnlessReflectionIsDetected(t)
+	a := newLiveApp(t)
+	readset.Query(a.App, "meters:label", func(ctx *readset.QueryContext, arguments struct{ Site string }) (label readset.Field[string], _ error) {
+		row, err := a.meters.Get(ctx, arguments.Site, 0)
+		if err != nil {
+			return label, err
+		}
+		return row.Label, nil
+	})
+	readset.Query(a.App, "meters:compare", func(ctx *readset.QueryContext, _ struct{}) (bool, error) {
+		first, firstErr := readset.RunQuery[readset.RawResult](ctx, "meters:label", map[string]string{"Site": "a"})
+		second, secondErr := readset.RunQuery[readset.RawResult](ctx, "meters:label", map[string]string{"Site": "b"})
+		return reflect.DeepEqual(first, second), errors.Join(firstErr, secondErr)
+	})
+	a.start(math.MaxUint64)
+	a.mutate("meters:put", meter{Site: "b", Label: readset.NewField("last")})
+	a.mutate("meters:put", newMeter("first", 0))
+	getResult := a.subscribe(newCall("meters:compare", "{}"))
+	for _, label := range []string{"second", "third", "fourth", "last"} {
+		a.mutate("meters:put", newMeter(label, 0))
+		require.Equal(t, strconv.FormatBool(label == "last"), getResult())
+	}
+}
+
+func TestRunIsPatchedAgainOnceItUsesNoReflection(t *testing.T) {
+	a := newLiveApp(t)
+	readset.Query(a.App, "meters:label", func(ctx *readset.QueryContext, _ struct{}) (label readset.Field[string], _ error) {
+		row, err := a.meters.Get(ctx, "a", 0)
+		if err != nil || row.Level.Get() == 0 && reflect.DeepEqual(row.Label, readset.NewField("hidden")) {
+			return label, err
+		}
+		return row.Label, nil
+	})
+	a.start(1)
+	a.mutate("meters:put", newMeter("first", 0))
+	getResult := a.subscribe(newCall("meters:label", "{}"))
+	a.mutate("meters:put", newMeter("first", 1))
+	getResult()
+	patchCount := a.getCount("patches")
+	a.mutate("meters:put", newMeter("second", 1))
+	require.Equal(t, `"second"`, getResult())
+	require.Greater(t, a.getCount("patches"), patchCount)
 }
 
 func TestZeroFieldIsDeeplyEqualToANewOrUnmarshaledZeroValue(t *testing.T) {

@@ -10,8 +10,7 @@ import (
 )
 
 // RawResult is the undecoded result of a subquery. A query that only includes such a result in its own saves decoding and
-// encoding it, and does not run again when only that result changes. Do not inspect a RawResult through reflection, as
-// reflect.DeepEqual does.
+// encoding it, and does not run again when only that result changes. A run that uses reflection on a RawResult is not patched.
 type RawResult = codec.RawResult
 
 // RunQuery runs the Go query called name, which may be internal, and decodes its JSON result. The query has the snapshot and

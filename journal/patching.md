@@ -39,4 +39,4 @@ Its last delivery fell from between 625 and 678 ms to between 303 and 334 ms.
 
 ## Cost
 
-A `Field` has 24 more bytes, and each traced query keeps its trace. A Go function that [inspects a `Field` through reflection](bugs/reflection-saw-origin-of-field.md) can get wrong patches until a sampled check meets one.
+A `Field` has 40 more bytes, and each traced query keeps its trace. A Go run that [inspects a `Field` through reflection](bugs/reflection-saw-origin-of-field.md) is not patched.

@@ -9,12 +9,12 @@ import (
 
 // RawResult is the JSON result of a function, which is valid and so is encoded by copying it. Its zero value is null.
 type RawResult struct {
-	text   []byte // immutable
-	origin patch.Origin
+	origin patch.Origin // first, so that reflection reads it before it finds a difference in text
+	text   []byte       // immutable
 }
 
 // NewRawResult retains text.
-func NewRawResult(text []byte, origin patch.Origin) RawResult { return RawResult{text, origin} }
+func NewRawResult(text []byte, origin patch.Origin) RawResult { return RawResult{origin, text} }
 
 func (r RawResult) appendText(dst []byte) []byte {
 	if r.text == nil {

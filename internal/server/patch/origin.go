@@ -12,10 +12,14 @@ import (
 // reflect.DeepEqual and fmt must not see an Origin, or a traced run would have another result than an untraced run. So it is an
 // empty slice, of which they ignore the address and the capacity. The address is the Recorder, and the capacity holds 31
 // bits of the run number, 16 of the RowID and 16 of the column id. The elements have no size, so any capacity is valid.
-type Origin struct{ encoded []struct{} }
+type Origin struct {
+	encoded []struct{}
+	// probe holds a zero byte, which in a traced run is that of a pageProbe. An Origin precedes its value, so reflection reads this first.
+	probe any
+}
 
 // Untraced is the Origin of a value of no traced row. It is not zero, since reflection can tell a nil slice from an empty slice.
-var Untraced = Origin{[]struct{}{}}
+var Untraced = Origin{[]struct{}{}, byte(0)}
 
 // GetOrigin returns the Origin of a column of row.
 func (r *Recorder) GetOrigin(row RowID, columnID int) Origin {
@@ -23,7 +27,20 @@ func (r *Recorder) GetOrigin(row RowID, columnID int) Origin {
 		return Untraced
 	}
 	capacity := r.getRunBits()<<32 | int(row)<<16 | int(uint16(columnID))
-	return Origin{unsafe.Slice((*struct{})(unsafe.Pointer(r)), capacity)[:0]}
+	return Origin{unsafe.Slice((*struct{})(unsafe.Pointer(r)), capacity)[:0], r.getProbeValue(row)}
+}
+
+func (r *Recorder) getProbeValue(row RowID) any {
+	if r.probe == nil && CanDetectReflection() {
+		if r.probe = mapProbe(); r.probe == nil {
+			r.MarkRow(row)
+		}
+	}
+	if r.probe == nil {
+		return Untraced.probe
+	}
+	r.usesProbe = true
+	return r.probe.value
 }
 
 func (r *Recorder) getRunBits() int { return int(r.runNumber.Load() & math.MaxInt32) }

@@ -76,6 +76,8 @@ type Recorder struct {
 	// subquery, and all but one for each call.
 	skippedSpanCount int
 	subresult        *Subresult // of the last read, until TraceSubresult
+	probe            *pageProbe // or nil
+	usesProbe        bool       // an Origin of this run points to probe
 }
 
 type read struct {
@@ -88,7 +90,7 @@ type hole struct{ start, end, rowIndex, columnID uint32 }
 // Begin starts the record of a run.
 func (r *Recorder) Begin(snapshot SpanCounter) {
 	r.snapshot, r.isComplete, r.reads, r.lookedAt, r.holes = snapshot, false, r.reads[:0], r.lookedAt[:0], r.holes[:0]
-	r.skippedSpanCount = snapshot.CountSpans()
+	r.skippedSpanCount, r.usesProbe = snapshot.CountSpans(), false
 }
 
 // End makes every Origin of the run inert.
@@ -183,8 +185,11 @@ func (r *Recorder) Discard() {
 	}
 }
 
-// AppendTrace appends the Trace of the run to the empty dst, or nothing if the run has none.
+// AppendTrace appends the Trace of the run to the empty dst, or nothing if the run has none, as after it has used reflection on an Origin.
 func (r *Recorder) AppendTrace(dst Trace) Trace {
+	if r.usesProbe && r.probe.takeRead() {
+		r.Discard()
+	}
 	if !r.isComplete || len(r.reads) == 0 {
 		return dst
 	}
