@@ -8,6 +8,6 @@
 - **Rejected.** The usual retries alone: each would leave one more goroutine, and one looping query would take half of the cores within two minutes, and then stop its function for all arguments. So a query with an
   abandoned run is retried after a commit to its last read set or a deploy. Otherwise it is retried after 5 s for each of its abandoned runs, and not while one of its function computes. Its retries stop while the function has 128 abandoned
   runs, or two that compute (one, below four processors). The read set of the abandoned run would be a better trigger, but reading it needs a lock in every table call.
-- **Remaining.** Go cannot stop a goroutine, so a query that has reached those bounds keeps its error until such a run ends or the server restarts. The mutation of a client is not watched: it is answered at its deadline.
+- **Remaining.** Go cannot stop a goroutine, so a query that has reached those bounds keeps its error until such a run ends or the server restarts.
 - **Cost.** Two uncontended locks for each run of a Go query; not measured.
 - **Test.** `TestBlockedGoQueryRunsAgain`, and the other tests of internal/server/scheduler/abandonment_test.go.

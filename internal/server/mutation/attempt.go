@@ -27,17 +27,19 @@ const (
 // timedBlocker is a cache.Blocker that measures the waits of a run.
 type timedBlocker struct {
 	worker      *batch.Worker
+	inner       cache.Blocker   // worker, or the watchdog of its run
+	snapshot    *cache.Snapshot // of the run
 	host        host.Host
 	blockedTime time.Duration
 }
 
 func (b *timedBlocker) BeginBlocking() {
 	b.blockedTime -= b.host.Now()
-	b.worker.BeginBlocking()
+	b.inner.BeginBlocking()
 }
 
 func (b *timedBlocker) EndBlocking() {
-	b.worker.EndBlocking()
+	b.inner.EndBlocking()
 	b.blockedTime += b.host.Now()
 }
 
@@ -47,7 +49,7 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
 	options := cache.Options{At: x.stamp, Timeout: x.getTimeout(), CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)}
-	x.blocker = timedBlocker{worker: worker, host: x.host}
+	x.blocker = timedBlocker{worker: worker, inner: worker, snapshot: snapshot, host: x.host}
 	if worker != nil {
 		options.Blocker, options.ReadsGaps, options.ShedsLoad = &x.blocker, true, true
 	}
@@ -57,10 +59,10 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 		_ = snapshot.Prefetch(x.attempt.AbsentKeys)
 		snapshot.RestartWithoutAssumptions()
 	}
-	attempt, err := x.runMembers(snapshot, worker, startTime)
+	attempt, err := x.runMembers(snapshot, startTime)
 	if errors.Is(err, cache.ErrWrongAssumption) && len(x.members) > 0 {
 		snapshot.RestartWithoutAssumptions()
-		attempt, err = x.runMembers(snapshot, worker, startTime)
+		attempt, err = x.runMembers(snapshot, startTime)
 	}
 	if stalled, isStalled := errors.AsType[*cache.StalledError](err); isStalled {
 		return x.abandonRun(stalled, snapshot)
@@ -87,13 +89,13 @@ func (x *transaction) buildAttempt(worker *batch.Worker) error {
 }
 
 // runMembers builds a new attempt, since storage may still hold the slices of the last.
-func (x *transaction) runMembers(snapshot *cache.Snapshot, worker *batch.Worker, startTime time.Duration) (*kv.Transaction, error) {
+func (x *transaction) runMembers(snapshot *cache.Snapshot, startTime time.Duration) (*kv.Transaction, error) {
 	attempt := &kv.Transaction{Snapshot: x.stamp, Priority: x.members[0].priority}
 	var err error
 	if x.isGroup() {
-		x.runGroup(attempt, snapshot, worker, startTime)
+		x.runGroup(attempt, snapshot, startTime)
 	} else {
-		attempt.Writes, err = x.members[0].appendRun(x.store, attempt, snapshot, worker)
+		attempt.Writes, err = x.members[0].appendRun(x.store, attempt, snapshot, &x.blocker)
 	}
 	if err == nil {
 		attempt.AbsentKeys = snapshot.TakeAssumptions(attempt.Writes)
@@ -116,8 +118,8 @@ func collectReads(snapshot *cache.Snapshot) kv.SpanSet {
 }
 
 // appendRun runs the member, adds its request to attempt, and returns its sorted writes.
-func (m *member) appendRun(store kv.Store, attempt *kv.Transaction, snapshot function.Snapshot, worker *batch.Worker) ([]kv.Pair, error) {
-	writes, reply, err := m.runBody(snapshot, attempt.Snapshot, worker)
+func (m *member) appendRun(store kv.Store, attempt *kv.Transaction, snapshot function.Snapshot, blocker *timedBlocker) ([]kv.Pair, error) {
+	writes, reply, err := m.runBody(snapshot, attempt.Snapshot, blocker)
 	err = cmp.Or(kv.CheckValidity(store, snapshot.GetClock().ValidUntil), err)
 	if err != nil {
 		return nil, err
@@ -142,7 +144,7 @@ func sortWrites(writes []kv.Pair) []kv.Pair {
 }
 
 // runGroup lets each member see the writes of those before it.
-func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot, worker *batch.Worker, startTime time.Duration) {
+func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot, startTime time.Duration) {
 	view := newOverlay(snapshot)
 	canGrow := func() bool {
 		return !x.plan.isFull && len(x.members) < maxGroupCount && x.host.Now()-startTime < maxGroupRunTime &&
@@ -156,7 +158,7 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 			continue
 		}
 		next.setGrouped(true)
-		writes, err := next.appendRun(x.store, attempt, view, worker)
+		writes, err := next.appendRun(x.store, attempt, view, &x.blocker)
 		switch {
 		case snapshot.Err() != nil:
 			return

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -26,7 +25,7 @@ type runWatch struct {
 }
 
 // runBody implements operation. A member of a group is answered by its groupTimer instead.
-func (e *execution) runBody(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
+func (e *execution) runBody(snapshot function.Snapshot, at kv.Stamp, blocker *timedBlocker) ([]kv.Pair, []byte, error) {
 	if err := e.resolveFunction(at); err != nil {
 		return nil, nil, err
 	}
@@ -41,7 +40,10 @@ func (e *execution) runBody(snapshot function.Snapshot, at kv.Stamp, worker *bat
 		defer h.AfterFunc(remaining-min(remaining/2, maxRecordLookupTime), watch.answerAtDeadline).Stop()
 		defer watch.hasEnded.Store(true)
 	}
-	writes, reply, err := e.runResolved(snapshot, at, worker)
+	if native, isNative := e.callee.(function.Native); isNative {
+		defer e.endNativeRun(e.beginNativeRun(native, blocker))
+	}
+	writes, reply, err := e.runResolved(snapshot, at, blocker.worker)
 	if err == nil {
 		runTime := h.Now() - startTime
 		e.executor.getClass(e.request.Function).collisions.observeRun(writes, runTime)

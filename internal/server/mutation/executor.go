@@ -18,6 +18,7 @@ import (
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/runlog"
+	"github.com/readset/readset/internal/server/watchdog"
 )
 
 // Limits of mutations.
@@ -68,11 +69,13 @@ type Executor struct {
 	classes     sync.Map // of *functionClass, by function name
 	predictions sync.Map // of *prediction, by its key
 	homes       homeRuleCache
+	cpuMonitor  watchdog.CPUMonitor
+	unusedRuns  sync.Pool // of *nativeRun
 }
 
 // NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
 func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.Pool) *Executor {
-	return &Executor{transactor: transactor, catalog: catalog, pool: pool}
+	return &Executor{transactor: transactor, catalog: catalog, pool: pool, cpuMonitor: watchdog.ProcessMonitor{}}
 }
 
 // functionClass is the state of one function.
@@ -82,6 +85,7 @@ type functionClass struct {
 	// freshUntil is the time until which requests start at a fresh stamp; see preferFreshStarts.
 	freshUntil atomic.Int64
 	collisions collisionStreak
+	abandoned  abandonedRequests
 }
 
 func (e *Executor) getClass(name string) *functionClass {
@@ -161,17 +165,18 @@ func hashFields(fields ...[]byte) [16]byte {
 
 // invocation is a request bound to the function of one catalog version.
 type invocation struct {
-	executor       *Executor
-	request        Request
-	catalogVersion uint64
-	callee         function.Function // nil until resolved
-	arguments      []byte
-	seed           [32]byte // of every run, so that a retry draws the keys that it has reserved
-	record         record   // of the last run
-	claimsRead     []string // by the last run
-	hasRun         bool
-	isCharged      bool            // the last run writes the caller's rate limit, even if it has thrown
-	skipFailure    *function.Error // see operation.skipFunction
+	executor        *Executor
+	request         Request
+	catalogVersion  uint64
+	callee          function.Function // nil until resolved
+	arguments       []byte
+	seed            [32]byte // of every run, so that a retry draws the keys that it has reserved
+	record          record   // of the last run
+	claimsRead      []string // by the last run
+	hasRun          bool
+	isCharged       bool                     // the last run writes the caller's rate limit, even if it has thrown
+	skipFailure     *function.Error          // see operation.skipFunction
+	runTimeObserver function.RunTimeObserver // of the run in progress, or nil
 }
 
 func (i *invocation) resolveFunction(at kv.Stamp) error {
@@ -198,7 +203,7 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 // runResolved is operation.runBody after resolveFunction.
 func (i *invocation) runResolved(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
-	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine}
+	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine, RunTimeObserver: i.runTimeObserver}
 	i.hasRun = true
 	outcome, err := i.runCallee(&call, at)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -133,7 +132,7 @@ type transactCall struct {
 
 func (c *transactCall) scheduleRun(*transaction) { c.signal.Notify() }
 
-func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *batch.Worker) (writes []kv.Pair, reply []byte, err error) {
+func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp, _ *timedBlocker) (writes []kv.Pair, reply []byte, err error) {
 	if c.skipFailure != nil {
 		return nil, nil, c.skipFailure
 	}

@@ -20,8 +20,8 @@ const groupTimeout = 900 * time.Millisecond
 type operation interface {
 	// scheduleRun has x.runAttempt called where the operation's code may run, or else x.receiveOutcome with an error. It does not block.
 	scheduleRun(x *transaction)
-	// runBody returns the writes of one run, and the reply to store with them. worker is the argument of runAttempt.
-	runBody(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) (writes []kv.Pair, reply []byte, err error)
+	// runBody returns the writes of one run, and the reply to store with them. blocker.worker is the argument of runAttempt.
+	runBody(snapshot function.Snapshot, at kv.Stamp, blocker *timedBlocker) (writes []kv.Pair, reply []byte, err error)
 	// encodeRefusal makes refusal the outcome of the last run, and returns the reply to store. If it returns nil, the refusal
 	// goes to handleFailure unconfirmed.
 	encodeRefusal(refusal *function.Error) (reply []byte)

@@ -10,34 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cpuclock"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/server/patch"
 )
-
-const nativeTimeLimit = 5 * time.Second
-
-// nativeFunction implements function.Native, as a Go function does.
-type nativeFunction struct{ function.Function }
-
-func (nativeFunction) GetTimeLimit() time.Duration { return nativeTimeLimit }
-
-// nativeCatalog makes every function of a catalog a nativeFunction.
-type nativeCatalog struct{ function.Catalog }
-
-type nativeProgram struct{ function.Program }
-
-func (c nativeCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
-	program, err := c.Catalog.GetProgram(at)
-	return nativeProgram{program}, err
-}
-
-func (p nativeProgram) FindFunction(name string) (function.Function, error) {
-	found, err := p.Program.FindFunction(name)
-	return nativeFunction{found}, err
-}
 
 // stuckFunction is the query "stuck", and the watchdog.CPUMonitor of its process. A run that reads a value with the prefix "block"
 // or "loop" does not return before releaseRuns. The monitor counts the second kind as computing.
@@ -55,7 +32,7 @@ func runStuckFixture(t *testing.T, processorCount int, test func(t *testing.T, f
 		released := make(chan struct{})
 		stuck := &stuckFunction{releaseRuns: sync.OnceFunc(func() { close(released) })}
 		defer stuck.releaseRuns()
-		f.Scheduler.catalog, f.cpuMonitor = nativeCatalog{&f.catalog}, stuck
+		f.Scheduler.catalog, f.cpuMonitor = functiontest.NativeCatalog{Catalog: &f.catalog}, stuck
 		f.program["stuck"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
 			outcome, err := getValue(call)
 			for prefix, count := range map[string]*atomic.Int64{"block": &stuck.blockedCount, "loop": &stuck.loopingCount} {
@@ -79,7 +56,7 @@ func TestBlockedGoQueryRunsAgain(t *testing.T) {
 			r.requireEvents("")
 			f.write("a", value)
 			f.write("a", "new")
-			sleepFor(2 * nativeTimeLimit)
+			sleepFor(2 * functiontest.NativeTimeLimit)
 			r.requireEvents("", "stale", "function_timeout", "new")
 			stuck.releaseRuns()
 			sleepFor(time.Second)
@@ -93,13 +70,13 @@ func TestQueryWithABlockedGoSubqueryRunsAgain(t *testing.T) {
 	runStuckFixture(t, 2, func(_ *testing.T, f *fixture, _ *stuckFunction) {
 		f.Scheduler.catalog = &f.catalog // so the parent is not native
 		f.program["parent"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			subquery := &function.Subquery{Name: "stuck", Depth: 1, Native: nativeFunction{}}
+			subquery := &function.Subquery{Name: "stuck", Depth: 1, Native: functiontest.NativeFunction{}}
 			return call.SubqueryCache.LoadOrRun(subquery, nil, func(*patch.Recorder) (function.Outcome, error) { return f.program["stuck"].Body(call) })
 		}}
 		r := f.subscribe(newRequest("parent", "a"))
 		f.write("a", "block")
 		f.write("a", "new")
-		sleepFor(2 * nativeTimeLimit)
+		sleepFor(2 * functiontest.NativeTimeLimit)
 		r.requireEvents("", "stale", "function_timeout", "new")
 	})
 }
