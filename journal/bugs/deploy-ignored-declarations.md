@@ -7,3 +7,11 @@
 - **Fix:** `httpRouter` and `cronJobs` record their lists, and a bundle fails to load unless some module exports each element. The library is part of
   a bundle, so a stored bundle of an earlier release records nothing and still loads.
 - **Test:** `TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy`.
+
+## Functions
+
+- **Symptom:** The same for a function inside an exported object, in a `.tsx` file, or in a directory that is a symbolic link. Its calls got `not_found`.
+- **Fix:** Each builder records the stack of its call, which the source maps make equal in all modules. A bundle fails to load if an export contains a function that no module exports by name.
+  The build fails for such a file if no module imports it, it looks like a definition, and its bundle keeps a builder.
+- **Rejected:** Deploying those files would publish functions that were not served before, and compile the files of a front end.
+- **Test:** `TestFunctionThatWouldBeIgnoredFailsTheDeploy` and `TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere`.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
 
@@ -41,20 +42,28 @@ func Build(appDirectory string) ([]byte, error) {
 
 // buildBundle calls onRead, concurrently, with the path of each file that it is about to read.
 func buildBundle(root string, onRead func(file string)) ([]byte, error) {
-	entryPoints, err := findModules(root)
+	entryPoints, ignoredFiles, err := findModules(root)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(entryPoints, func(entry esbuild.EntryPoint) bool { return entry.OutputPath == schemaModule }) {
 		return nil, fmt.Errorf("%s is not an app directory: it has no schema.ts", root)
 	}
+	var importedFiles sync.Map
 	outputs, err := runBundler(root, entryPoints, true, esbuild.Plugin{Name: "observer", Setup: func(build esbuild.PluginBuild) {
 		build.OnLoad(esbuild.OnLoadOptions{Filter: ".", Namespace: "file"}, func(request esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 			onRead(request.Path)
+			importedFiles.Store(request.Path, true)
 			return esbuild.OnLoadResult{}, nil // esbuild loads the file itself
 		})
 	}})
 	if err != nil {
+		return nil, err
+	}
+	for _, file := range ignoredFiles {
+		onRead(filepath.Join(root, file))
+	}
+	if err := verifyIgnoredFiles(root, ignoredFiles, &importedFiles); err != nil {
 		return nil, err
 	}
 	var modules []bundledModule
@@ -78,11 +87,32 @@ func resolveDirectory(appDirectory string) (string, error) {
 	return root, nil
 }
 
-// findModules lists the files that may export functions, in a fixed order.
-func findModules(root string) ([]esbuild.EntryPoint, error) {
-	var entryPoints []esbuild.EntryPoint
+// findModules lists the files that may export functions, in a fixed order, and the source files that only their extension or a
+// linked directory keeps from being modules.
+func findModules(root string) (entryPoints []esbuild.EntryPoint, ignoredFiles []string, _ error) {
 	fileOfModule := map[string]string{}
-	err := fs.WalkDir(os.DirFS(root), ".", func(file string, entry fs.DirEntry, err error) error {
+	err := walkSources(root, ".", func(file string, isLink bool) error {
+		switch {
+		case slices.Contains(sourceExtensions, path.Ext(file)):
+			name := strings.TrimSuffix(file, path.Ext(file))
+			if other, exists := fileOfModule[name]; exists {
+				return fmt.Errorf("%s and %s both define the module %q", other, file, name)
+			}
+			fileOfModule[name] = file
+			entryPoints = append(entryPoints, esbuild.EntryPoint{InputPath: "./" + file, OutputPath: name})
+		case hasSourceExtension(file):
+			ignoredFiles = append(ignoredFiles, file)
+		case isLink:
+			ignoredFiles = append(ignoredFiles, listLinkedSources(root, file)...)
+		}
+		return nil
+	})
+	return entryPoints, ignoredFiles, err
+}
+
+// walkSources calls visit for each file or symbolic link within directory that is neither private nor foreign.
+func walkSources(root, directory string, visit func(file string, isLink bool) error) error {
+	return fs.WalkDir(os.DirFS(root), directory, func(file string, entry fs.DirEntry, err error) error {
 		if err != nil || file == "." {
 			return err
 		}
@@ -93,19 +123,12 @@ func findModules(root string) ([]esbuild.EntryPoint, error) {
 			}
 			return nil
 		}
-		name := strings.TrimSuffix(file, path.Ext(file))
 		// A second dot marks a hidden file, a declaration, a test or a configuration.
-		if isPrivate || !slices.Contains(sourceExtensions, path.Ext(file)) || strings.Contains(path.Base(name), ".") {
+		if isPrivate || strings.Contains(strings.TrimSuffix(entry.Name(), path.Ext(file)), ".") {
 			return nil
 		}
-		if other, exists := fileOfModule[name]; exists {
-			return fmt.Errorf("%s and %s both define the module %q", other, file, name)
-		}
-		fileOfModule[name] = file
-		entryPoints = append(entryPoints, esbuild.EntryPoint{InputPath: "./" + file, OutputPath: name})
-		return nil
+		return visit(file, entry.Type()&fs.ModeSymlink != 0)
 	})
-	return entryPoints, err
 }
 
 // isForeignDirectory reports whether a subdirectory of the app belongs to a tool or a front end.

@@ -173,7 +173,7 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 		}
 	}
 	if err == nil {
-		err = cmp.Or(loaded.addRoutes(described.routes), c.addDeclarations(source.Name, described.declarations))
+		err = cmp.Or(loaded.addRoutes(described.routes), c.addDeclarations(loaded, described.declarations))
 	}
 	if err != nil {
 		return nil, err

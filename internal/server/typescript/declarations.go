@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/readset/readset/internal/server/function"
 )
@@ -11,14 +13,28 @@ import (
 // moduleDeclarations is the result of describeDeclarations in the runtime.
 type moduleDeclarations struct {
 	moduleName string
+	stacks     *stackMapper
 	Declared   []string `json:"declared"`
 	Exported   []string `json:"exported"`
+	// ExportedStacks are the stacks at the definitions of the functions that the module exports by name.
+	ExportedStacks []string `json:"exportedStacks"`
+	// NestedFunctions are its other functions that are inside an export, each as its path and such a stack.
+	NestedFunctions [][2]string `json:"nestedFunctions"`
 }
 
-func (c *Code) addDeclarations(moduleName string, text []byte) error {
-	declarations := moduleDeclarations{moduleName: moduleName}
+// locateDefinition returns a text that is equal in all modules that import one definition.
+func (d moduleDeclarations) locateDefinition(stack string) string {
+	var positions strings.Builder
+	for _, position := range modulePositionPattern.FindAllString(stack, -1) {
+		positions.WriteString(d.stacks.mapFrame(position + "\n"))
+	}
+	return positions.String()
+}
+
+func (c *Code) addDeclarations(loaded *module, text []byte) error {
+	declarations := moduleDeclarations{moduleName: loaded.name, stacks: loaded.stacks}
 	if err := json.Unmarshal(text, &declarations); err != nil {
-		return fmt.Errorf("module %q: %w", moduleName, err)
+		return fmt.Errorf("module %q: %w", loaded.name, err)
 	}
 	c.declarations = append(c.declarations, declarations)
 	return nil
@@ -32,6 +48,28 @@ func (c *Code) verifyDeclarations() error {
 			if !slices.ContainsFunc(c.declarations, func(other moduleDeclarations) bool { return slices.Contains(other.Exported, name) }) {
 				return fmt.Errorf("module %q declares %s, which would be ignored: the router must be the default export of %s.ts, "+
 					"and the result of cronJobs() must be exported", declaring.moduleName, name, function.RouteModule)
+			}
+		}
+	}
+	return c.verifyNestedFunctions()
+}
+
+// verifyNestedFunctions returns an error for a function inside an exported object that no module exports by name.
+func (c *Code) verifyNestedFunctions() error {
+	listExported := sync.OnceValue(func() map[string]bool { // it parses every source map
+		isExported := map[string]bool{}
+		for _, exporting := range c.declarations {
+			for _, stack := range exporting.ExportedStacks {
+				isExported[exporting.locateDefinition(stack)] = true
+			}
+		}
+		return isExported
+	})
+	for _, declaring := range c.declarations {
+		for _, nested := range declaring.NestedFunctions {
+			if !listExported()[declaring.locateDefinition(nested[1])] {
+				return fmt.Errorf("module %q has the function %s inside an export, where it would be ignored: "+
+					`export it by name, or start the name of the file with "_"`, declaring.moduleName, nested[0])
 			}
 		}
 	}

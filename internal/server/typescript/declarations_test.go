@@ -1,15 +1,12 @@
 package typescript
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
@@ -32,29 +29,51 @@ func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueFunctionIsNeitherDeployedNorRefused(t *testing.T) {
-	t.Parallel()
-	const library = `import { query } from "readset/server";`
-	const module = library + `export const list = query(() => null);`
-	linkingApp, linkedDirectory := writeApp(t, nil), t.TempDir()
-	writeFiles(t, linkedDirectory, map[string]string{"users.ts": module})
-	require.NoError(t, os.Symlink(linkedDirectory, filepath.Join(linkingApp, "admin")))
-	for name, directory := range map[string]string{
-		"in an exported object": writeApp(t, map[string]string{"app.ts": library + `export const users = { list: query(() => null) };`}),
-		"in a .tsx file":        writeApp(t, map[string]string{"users.tsx": module}),
-		"in a linked directory": linkingApp,
-	} {
-		t.Run(name, func(t *testing.T) {
-			var code *Code
-			encodedBundle, err := Build(directory)
-			if err == nil {
-				code, err = loadWithLimits(encodedBundle, slog.New(slog.DiscardHandler), defaultLimits)
-			}
-			var violation error
-			if err == nil && len(code.ListFunctions()) == 0 {
-				violation = errors.New("the app loads without its function")
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
+const (
+	queryImport = `import { query } from "readset/server";`
+	listModule  = queryImport + `export const list = query(() => null);`
+)
+
+// loadLinkingApp loads an app whose directory admin is a symbolic link to a directory with linkedFiles.
+func loadLinkingApp(t *testing.T, files, linkedFiles map[string]string) error {
+	directory, linkedDirectory := writeApp(t, files), t.TempDir()
+	writeFiles(t, linkedDirectory, linkedFiles)
+	require.NoError(t, os.Symlink(linkedDirectory, filepath.Join(directory, "admin")))
+	require.NoError(t, os.Symlink(directory, filepath.Join(linkedDirectory, "cycle")))
+	encodedBundle, err := Build(directory)
+	if err == nil {
+		_, err = loadWithLimits(encodedBundle, slog.New(slog.DiscardHandler), defaultLimits)
 	}
+	return err
+}
+
+func TestFunctionThatWouldBeIgnoredFailsTheDeploy(t *testing.T) {
+	t.Parallel()
+	const wrapper = queryImport + `export const userQuery = (handler) => query((ctx) => handler(ctx));`
+	for expected, files := range map[string]map[string]string{
+		`module "app" has the function users.list inside`: {"app.ts": queryImport + `export const users = { list: query(() => null) };`},
+		`function default.all.0 inside`:                   {"app.ts": queryImport + `export default { all: [query(() => null)] };`},
+		`function users.list inside`:                      {"app.ts": `export * as users from "./_users";`, "_users.ts": listModule},
+		`function users.get inside`: {"_lib.ts": wrapper, "app.ts": `import { userQuery } from "./_lib";
+			export const list = userQuery(() => null), users = { get: userQuery(() => null) };`},
+		`users.tsx defines a function`: {"users.tsx": listModule},
+		`mail/send.jsx defines a function`: {"_lib.ts": wrapper, "mail/send.jsx": `import { userQuery } from "../_lib";
+			export const send = userQuery(() => <p />);`},
+	} {
+		require.ErrorContains(t, loadLinkingApp(t, files, nil), expected)
+	}
+	require.ErrorContains(t, loadLinkingApp(t, nil, map[string]string{"deep/users.ts": listModule}), "admin/deep/users.ts defines a function")
+}
+
+func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, loadLinkingApp(t, map[string]string{
+		"users.ts":      listModule + `export const all = { list };`,
+		"deep/index.ts": `export * as users from "../users"; export const config = { get key() { return process.env.KEY } }; config.self = config;`,
+		"linked.ts":     `export { list } from "./admin/users"; export { list as render } from "./mail.tsx";`,
+		"mail.tsx":      listModule,
+		"_draft.tsx":    listModule,
+		"Page.tsx":      `import { list } from "./users"; export function Page() { const rows = useQuery(list); return <p>{rows}</p> }`,
+		"store.tsx":     `const createAction = (type) => ({ type }); export const add = createAction("add");`,
+	}, map[string]string{"users.ts": listModule, "_draft.ts": listModule, "node_modules/other/index.js": listModule}))
 }

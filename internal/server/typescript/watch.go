@@ -33,7 +33,7 @@ func Watch(ctx context.Context, appDirectory string) iter.Seq2[[]byte, error] {
 		var previousFailure string
 		for ctx.Err() == nil {
 			sources := sourceState{root: root, stamps: map[string]fileStamp{}}
-			sources.modules, _ = findModules(root) // buildBundle reports the error
+			sources.modules, sources.ignoredFiles, _ = findModules(root) // buildBundle reports the error
 			encodedBundle, err := buildBundle(root, sources.recordFile)
 			if (err == nil || err.Error() != previousFailure) && !yield(encodedBundle, err) {
 				return
@@ -54,10 +54,11 @@ func Watch(ctx context.Context, appDirectory string) iter.Seq2[[]byte, error] {
 
 // sourceState is what a build saw. Each stamp is taken before its file is read, so no edit is missed.
 type sourceState struct {
-	root    string
-	modules []esbuild.EntryPoint
-	mutex   sync.Mutex
-	stamps  map[string]fileStamp
+	root         string
+	modules      []esbuild.EntryPoint
+	ignoredFiles []string
+	mutex        sync.Mutex
+	stamps       map[string]fileStamp
 }
 
 // fileStamp is zero for a missing file.
@@ -84,12 +85,12 @@ func (s *sourceState) recordFile(file string) {
 
 // refresh updates the state, and reports whether it changed.
 func (s *sourceState) refresh() bool {
-	previousModules, previousStamps := s.modules, maps.Clone(s.stamps)
-	s.modules, _ = findModules(s.root)
+	previousModules, previousIgnoredFiles, previousStamps := s.modules, s.ignoredFiles, maps.Clone(s.stamps)
+	s.modules, s.ignoredFiles, _ = findModules(s.root)
 	for file := range s.stamps {
 		s.stamps[file] = getFileStamp(file)
 	}
-	return !slices.Equal(previousModules, s.modules) || !maps.Equal(previousStamps, s.stamps)
+	return !slices.Equal(previousModules, s.modules) || !slices.Equal(previousIgnoredFiles, s.ignoredFiles) || !maps.Equal(previousStamps, s.stamps)
 }
 
 // waitForChange returns once the sources have changed and are stable again, or when ctx ends. It

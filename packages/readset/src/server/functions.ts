@@ -1,5 +1,5 @@
 import type { ActionCtx, MutationCtx, QueryCtx } from "./context.js";
-import { refuse, refuseExtraArguments } from "./options.js";
+import { recordDefinition, refuse, refuseExtraArguments } from "./options.js";
 import type { FunctionKind, RegisteredFunction, Visibility } from "./reference.js";
 import {
   describeFields,
@@ -153,7 +153,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
     }
     const hasPolicy = timeoutMs !== undefined || retry !== undefined;
     if (hasPolicy && kind !== "action") refuse('only an action can have a "timeoutMs" or a "retry"');
-    return {
+    return recordDefinition({
       isReadsetFunction: true,
       kind,
       visibility,
@@ -164,7 +164,7 @@ function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
       policy: hasPolicy ? { timeoutMs, retry } : undefined,
       rateLimit,
       handler,
-    } satisfies FunctionDefinition<Kind, V>;
+    } satisfies FunctionDefinition<Kind, V>);
   };
 }
 

@@ -4,6 +4,16 @@ export const REFUSE_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.ref
 /** The runtime stores an array under this key of the global object. */
 export const DECLARATIONS_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.declarations");
 
+/** The runtime stores a map under this key of the global object. */
+export const DEFINITIONS_KEY: unique symbol = /* @__PURE__ */ Symbol.for("readset.definitions");
+
+/** Lets a deploy fail if the function `definition` is exported only inside an object. Its stack identifies it in all modules. */
+export function recordDefinition<Definition extends object>(definition: Definition): Definition {
+  const stacks = (globalThis as { [DEFINITIONS_KEY]?: Map<object, string | undefined> })[DEFINITIONS_KEY];
+  stacks?.set(definition, new Error().stack);
+  return definition;
+}
+
 /** Lets a deploy fail unless it serves every element that is added to `list`, a list of routes or of recurring jobs. */
 export function recordDeclarations(list: readonly object[]): void {
   (globalThis as { [DECLARATIONS_KEY]?: unknown[] })[DECLARATIONS_KEY]?.push(list);

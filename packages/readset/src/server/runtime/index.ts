@@ -5,8 +5,9 @@ import type { CronsDefinition, RecurringJob } from "../crons.js";
 import { APPLICATION_ERROR_MARKER, ApplicationError } from "../errors.js";
 import type { FunctionDefinition } from "../functions.js";
 import type { RouteDefinition, RouterDefinition } from "../http.js";
-import { DECLARATIONS_KEY, refuseExtraArguments } from "../options.js";
+import { DECLARATIONS_KEY, DEFINITIONS_KEY, refuseExtraArguments } from "../options.js";
 import type { Schema } from "../schema.js";
+import { definitionStacks, describeDefinitions } from "./definitions.js";
 import { installGlobals } from "./globals.js";
 import type { Host } from "./host.js";
 import { createAuth } from "./identity.js";
@@ -26,6 +27,7 @@ const declarationLists: (RouteDefinition | RecurringJob)[][] = [];
 export function install(host: Host): [QueryCtx, MutationCtx] {
   installGlobals(host);
   defineBuiltIn(globalThis, DECLARATIONS_KEY, declarationLists);
+  defineBuiltIn(globalThis, DEFINITIONS_KEY, definitionStacks);
   const auth = createAuth(host);
   const query = createQueryFactory(host);
   const { get, insert, patch, replace } = host;
@@ -81,6 +83,7 @@ export function describeDeclarations(module: any) {
   return {
     declared: declarationLists.flat().map(describe),
     exported: [...listRoutes(module), ...describeRecurringJobs(module)].map(describe),
+    ...describeDefinitions(module),
   };
 }
 
