@@ -107,3 +107,48 @@ func TestCanceledBacklogDelaysNoLaterJob(t *testing.T) {
 		require.Equal(f, 1, f.countRows("later"))
 	})
 }
+
+func TestLongBacklogKeepsABoundedNumberOfKeys(t *testing.T) {
+	const jobCount = 2 * maxBacklogKeyCount
+	for name, isCanceled := range map[string]bool{"they run": false, "most are canceled": true} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var isSlow atomic.Bool
+				isSlow.Store(true)
+				f.app.Body = func(call *function.Call) (function.Outcome, error) {
+					if isSlow.Load() && string(call.Arguments) != `"other"` {
+						time.Sleep(time.Second)
+					}
+					return insertRow(call)
+				}
+				var writes []kv.Pair
+				for range jobCount {
+					time.Sleep(time.Millisecond) // orders the keys
+					writes = append(writes, newJobWrite("waiting"))
+				}
+				time.Sleep(time.Millisecond)
+				f.store.Write(append(writes, newJobWrite("last"), newNamedJobWrite("other", "other"))...)
+				f.startRunner(f.store)
+				time.Sleep(5 * time.Second)
+				require.Equal(f, 1, f.countRows("other"))
+				require.Zero(f, f.countRows("last"))
+				f.runner.mutex.Lock()
+				claimCount := len(f.runner.claims)
+				f.runner.mutex.Unlock()
+				require.LessOrEqual(f, claimCount, maxBacklogKeyCount+pageSize+maxConcurrentCount)
+				if isCanceled {
+					for index := range writes {
+						writes[index].Value = nil
+					}
+					f.store.Write(writes...)
+				}
+				isSlow.Store(false)
+				time.Sleep(time.Minute)
+				require.Equal(f, 1, f.countRows("last"))
+				if !isCanceled {
+					require.Equal(f, jobCount, f.countRows("waiting"))
+				}
+			})
+		})
+	}
+}

@@ -113,7 +113,7 @@ type Runner struct {
 	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
 	deferredJobs []deferredJob
 	functions    map[string]*functionState // by name
-	backlogs     map[string][][]byte       // by function; see addToBacklog
+	backlogs     map[string]*backlog       // by function; see addToBacklog
 
 	// The task of Run owns these fields.
 	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
@@ -136,7 +136,7 @@ func NewRunner(config Config) *Runner {
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, firstLeaseDuration)
 	r := &Runner{
 		Config: config, watcher: newWatcher(config.Store), functions: map[string]*functionState{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
-		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string][][]byte{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
+		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string]*backlog{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
 	r.pauseWarnings.Interval = pauseWarningInterval
 	r.recurrences.Store(&recurrences{isStored: true})

@@ -60,9 +60,10 @@ const processorCount = 4
 // fixture runs in virtual time, so that its delays do not depend on the machine's load.
 type fixture struct {
 	*testing.T
-	store *kvtest.Store
-	app   *testApp
-	pool  *batch.Pool // of the last runner
+	store  *kvtest.Store
+	app    *testApp
+	pool   *batch.Pool // of the last runner
+	runner *Runner     // the last
 }
 
 func runFixture(t *testing.T, test func(f *fixture)) {
@@ -81,6 +82,7 @@ func (f *fixture) startRunner(store kv.Store) (stop func()) {
 		Pool: pool, Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rowCache}),
 		Catalog: f.app, Logger: slog.New(slog.DiscardHandler),
 	})
+	f.runner = runner
 	ctx, cancel := context.WithCancel(f.Context())
 	var running sync.WaitGroup
 	running.Go(func() { runner.Run(ctx) })
