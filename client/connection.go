@@ -209,7 +209,7 @@ func (c *connection) HandlePing(payload []byte) {
 }
 
 // HandlePong implements protocol.LineHandler.
-func (*connection) HandlePong() {}
+func (*connection) HandlePong([]byte) {}
 
 // parseLine reuses the hello that the dial has parsed, which is the costliest line of a reconnect.
 func (c *connection) parseLine(line []byte) (protocol.Response, error) {

@@ -95,7 +95,7 @@ func (d *dialedSocket) HandleLine(line []byte) error {
 func (*dialedSocket) HandlePing([]byte) {}
 
 // HandlePong implements protocol.LineHandler.
-func (*dialedSocket) HandlePong() {}
+func (*dialedSocket) HandlePong([]byte) {}
 
 // discard closes d, unless it is nil. It does not block.
 func (d *dialedSocket) discard() {

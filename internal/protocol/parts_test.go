@@ -19,7 +19,7 @@ func (r *lineRecorder) HandleLine(line []byte) error {
 }
 
 func (*lineRecorder) HandlePing([]byte) {}
-func (*lineRecorder) HandlePong()       {}
+func (*lineRecorder) HandlePong([]byte) {}
 
 func newDeflatedPart(t *testing.T, text string) ws.Frame {
 	part := bytes.NewBuffer([]byte{DeflateMarker})

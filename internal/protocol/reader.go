@@ -24,7 +24,7 @@ type LineHandler interface {
 	HandleLine(line []byte) error
 	// HandlePing receives the payload that a pong must repeat.
 	HandlePing(payload []byte)
-	HandlePong()
+	HandlePong(payload []byte)
 }
 
 // ReadLines reads WebSocket messages from a blocking source until an error. side is the caller's own.
@@ -135,7 +135,7 @@ func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineH
 		handler.HandlePing(payload)
 		return nil
 	case ws.OpPong:
-		handler.HandlePong()
+		handler.HandlePong(payload)
 		return nil
 	case ws.OpText, ws.OpBinary:
 		r.isPart = header.OpCode == ws.OpBinary && r.Side.ClientSide()

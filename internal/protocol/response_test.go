@@ -56,7 +56,7 @@ func (h *recordingHandler) HandleLine(line []byte) error {
 	return nil
 }
 
-func (*recordingHandler) HandlePong() {}
+func (*recordingHandler) HandlePong([]byte) {}
 
 func (h *recordingHandler) HandlePing(payload []byte) { h.pings = append(h.pings, string(payload)) }
 

@@ -82,7 +82,7 @@ func (c *connection) serve() {
 func (c *connection) HandlePing([]byte) {}
 
 // HandlePong implements protocol.LineHandler.
-func (c *connection) HandlePong() {}
+func (c *connection) HandlePong([]byte) {}
 
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {

@@ -78,7 +78,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &connection{gateway: g, lease: granted, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
-	c.partWriter, c.clientAddress = newPartWriter(request.URL.Query()), request.RemoteAddr
+	c.partWriter, c.flow, c.clientAddress = newPartWriter(request.URL.Query()), newFlowControl(request, g.getTime()), request.RemoteAddr
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)
 		return
@@ -158,9 +158,6 @@ func (c *connection) HandlePing(payload []byte) {
 	c.queueControlFrame(ws.NewPongFrame(payload))
 	c.hasRemainder = true // one write at the end of the job answers all its pings
 }
-
-// HandlePong implements protocol.LineHandler.
-func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {

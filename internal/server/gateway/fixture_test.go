@@ -281,8 +281,10 @@ func (r *rawSocket) shouldSkip(response protocol.Response) bool {
 
 func (s *testServer) dial() *rawSocket { return s.dialPath(protocol.SyncPath) }
 
-func (s *testServer) dialPath(path string) *rawSocket {
-	dialer := ws.Dialer{TLSConfig: &tls.Config{InsecureSkipVerify: true}}
+func (s *testServer) dialPath(path string) *rawSocket { return s.dialWithHeader(path, nil) }
+
+func (s *testServer) dialWithHeader(path string, header http.Header) *rawSocket {
+	dialer := ws.Dialer{Header: ws.HandshakeHeaderHTTP(header), TLSConfig: &tls.Config{InsecureSkipVerify: true}}
 	conn, buffered, _, err := dialer.Dial(s.t.Context(), strings.Replace(s.url, "http", "ws", 1)+path)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Close() })

@@ -117,6 +117,9 @@ func (c *connection) readInput() (err error) {
 	if readBytes > 0 {
 		c.lastReadTime.Store(int64(c.gateway.getTime()))
 	}
+	if c.flow != nil {
+		c.flow.inputBytes.Add(int64(readBytes))
+	}
 	return err
 }
 

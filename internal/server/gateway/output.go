@@ -42,7 +42,8 @@ var errMutationRepliesUnread = function.NewError(errorcode.OutcomeUnknown,
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
 	partWriter
-	lines *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
+	flow  *flowControl // nil without a proxy; never reassigned
+	lines *[]byte      // responses other than updates, after maxHeaderBytes unused bytes; or nil
 	// orderedBytes of lines end with a response that no update may overtake. takenBytes precede lines in its memory.
 	orderedBytes, takenBytes int
 	controlFrames            []byte
@@ -66,6 +67,7 @@ type output struct {
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
 	isBehind      bool    // the last write left a backlog or dirty subscriptions
+	awaitsWindow  bool    // the last write left updates or a download, because the window of flow was full
 	hasRemainder  bool    // there is output that the connection's job must write
 	isClosing     bool    // a close frame is queued or written, and nothing may follow it
 	isAborted     bool    // the connection's job must release it
@@ -258,7 +260,7 @@ func (c *connection) writeRemainderAndUnlock() {
 	if c.isBlocked {
 		c.writeBacklog()
 	}
-	if c.hasRemainder {
+	if c.hasRemainder || c.awaitsWindow && !c.isWindowFull() {
 		c.flushAndUnlock()
 	} else {
 		c.mutex.Unlock()
@@ -296,13 +298,15 @@ func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
 		c.enforceExpiry()
 	}
+	c.awaitsWindow = (c.firstDirty != nil || c.download != nil) && c.isWindowFull()
 	if c.download == nil {
 		c.writeMessage()
 	} else {
 		err := c.continueDownload()
-		c.hasRemainder, c.lastWriteTime = !c.isClosing, c.gateway.getTime()
+		c.hasRemainder, c.lastWriteTime = !c.isClosing && !c.awaitsWindow, c.gateway.getTime()
 		c.finishWrite(err, maxBatchBytes)
 	}
+	c.pingAfterBatch()
 	c.isBehind = c.isBlocked || c.firstDirty != nil
 	c.trimOutputCharge()
 	if c.isClosing && !c.isBlocked {
@@ -328,6 +332,7 @@ func (c *connection) writeMessage() {
 	if !c.isClosing {
 		*buffer = c.appendUpdates(*buffer)
 	}
+	c.pingBeforeMessage(len(*buffer))
 	buffer = c.splitDownload(buffer, linesEnd)
 	defer putBuffer(buffer)
 	messageBytes := len(*buffer)
@@ -382,7 +387,7 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 			buffer, maxBytes = withNotices, 0 // a browser would read them only with the end of the message
 		}
 	}
-	for c.firstDirty != nil && len(buffer) < maxBytes && !c.isClosing {
+	for c.firstDirty != nil && len(buffer) < maxBytes && !c.isClosing && !c.awaitsWindow {
 		s := c.takeDirty()
 		for s.binding != nil && !c.isClosing && s.takeUpdate(&response, true, c.principal.IsAdmin) {
 			response.ID = s.id
@@ -400,7 +405,7 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 			c.lease.renew(now, progress, c.subscriptions, emit)
 		}
 	}
-	if c.hasRemainder = (c.firstDirty != nil || c.lines != nil) && !c.isClosing; c.isClosing {
+	if c.hasRemainder = (c.firstDirty != nil && !c.awaitsWindow || c.lines != nil) && !c.isClosing; c.isClosing {
 		c.lines = nil // nothing may follow the close frame
 	}
 	return buffer

@@ -13,7 +13,6 @@ import (
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestQueriesAreRefusedBeforeTheirRepliesEndTheConnection(t *testing.T) {
@@ -163,28 +162,4 @@ func (r *rawSocket) expectRepliesAndRefusals(queryCount int) (replyCount int) {
 	require.Positive(t, replyCount)
 	require.Positive(t, refusalCount)
 	return replyCount
-}
-
-// The socket stands for a proxy that buffers each message for a client that reads nothing, and so answers no ping.
-// See journal/bugs/proxy-buffers-delay-replies.md.
-func TestKnownIssueProxyBuffersHideASlowReader(t *testing.T) {
-	const valueCount, valueBytes = 25, 40 << 10
-	s := startServer(t, newStore())
-	proxy := s.dial()
-	proxy.send(formatSubscribe(1, "keys:get", "a"))
-	proxy.expect(protocol.TypeResult)
-	bufferedBytes := 0
-	for index := range valueCount {
-		commit := s.write("a", `"`+strings.Repeat(string(rune('a'+index)), valueBytes)+`"`)
-		for label := uint64(0); label < commit; {
-			response, err := proxy.receive()
-			require.NoError(t, err, "if the server has withheld the value, the known issue is fixed")
-			label, bufferedBytes = response.Timestamp, bufferedBytes+len(response.Value)+len(response.Splices)
-		}
-	}
-	var violation error
-	if bufferedBytes >= valueCount*valueBytes {
-		violation = fmt.Errorf("%d bytes of intermediate values precede the next reply to a client that has read nothing", bufferedBytes)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -124,7 +124,7 @@ func (c *connection) splitDownload(buffer *[]byte, linesEnd int) *[]byte {
 	return rest
 }
 
-// continueDownload writes the responses that may overtake download, and then its next parts until the socket is full.
+// continueDownload writes the responses that may overtake download, and then its next parts until the socket or the window is full.
 func (c *connection) continueDownload() (err error) {
 	canOvertake := c.lines != nil && len(*c.lines) <= maxBatchBytes && (c.orderedBytes == 0 || c.isClosing)
 	if canOvertake {
@@ -139,7 +139,7 @@ func (c *connection) continueDownload() (err error) {
 	if c.controlFrames = nil; c.isClosing {
 		c.download, c.lines = nil, nil
 	}
-	for minLength := len(c.download) - maxBatchBytes; len(c.download) > max(0, minLength) && err == nil && !c.socket.hasBacklog(); {
+	for minLength := len(c.download) - maxBatchBytes; len(c.download) > max(0, minLength) && err == nil && !c.socket.hasBacklog() && !c.awaitsWindow; {
 		if c.hasLeadingPart(c.download, true) {
 			c.download, err = c.writePart(c.download)
 		} else {

@@ -185,6 +185,13 @@ func (s *socket) countBytes() (acknowledgedCount, writtenCount int64) {
 	return s.sentCount - int64(poller.CountUnacknowledged(s.descriptor)), s.sentCount + int64(len(s.backlog))
 }
 
+// countWrittenBytes is the second result of countBytes, without its system call.
+func (s *socket) countWrittenBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sentCount + int64(len(s.backlog))
+}
+
 func (s *socket) hasBacklog() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
