@@ -4,7 +4,7 @@
 
 **Cause.** Streams ended only on a server with outdated functions. An `EventSource` never leaves a stream that stays open.
 
-**Fix.** They also end on an isolated server, at their next heartbeat. A new one is accepted, told that it is stale and ended, since an `EventSource` gives up for good after an error status.
+**Fix.** They also end on an isolated server, at their next heartbeat. A new one is [refused](isolated-server-holds-http-callers.md).
 
 **Cost.** None.
 

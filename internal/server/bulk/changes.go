@@ -70,6 +70,9 @@ type changeStream struct {
 }
 
 func (s *Service) serveChanges(request admin.Request) (any, error) {
+	if store, isRemote := s.Store.(interface{ IsIsolated() bool }); isRemote && store.IsIsolated() { // a proxy may know another server
+		return nil, function.NewError(errorcode.Unavailable, "this server cannot reach storage")
+	}
 	defer s.streamCount.Add(-1)
 	if s.streamCount.Add(1) > maxStreamCount {
 		return nil, function.NewError(errorcode.Overloaded, "the server has its limit of %d change streams", maxStreamCount)

@@ -111,6 +111,9 @@ func (g *Gateway) serveHTTPAction(runner *action.Runner, writer http.ResponseWri
 	if g.isRefusing.Load() {
 		return 0, errNotAccepting
 	}
+	if g.refusesHTTPCalls() {
+		return 0, errIsolated
+	}
 	if count := len(request.Header.Values("Authorization")); count > 1 {
 		return 0, newInvalidRequest("the request has %d Authorization headers; send at most one", count)
 	}

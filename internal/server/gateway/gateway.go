@@ -110,6 +110,7 @@ type Gateway struct {
 	draining      chan struct{} // closed when Shutdown starts
 	closed        chan struct{} // closed when Shutdown ends
 	streamMoves   chan struct{} // each send ends one idle event stream
+	callEvictions chan struct{} // each send answers one HTTP query or mutation that is in progress
 
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
@@ -140,6 +141,7 @@ func New(config Config) *Gateway {
 		draining:           make(chan struct{}),
 		closed:             make(chan struct{}),
 		streamMoves:        make(chan struct{}),
+		callEvictions:      make(chan struct{}),
 	}
 	g.lowPriorityFlushes.rampInterval, g.lowPriorityFlushes.getTime = lowPriorityRampInterval, g.getTime
 	g.labelFlushes.target = &g.lowPriorityFlushes
@@ -214,13 +216,18 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepting) }
 
 // SetIsolated with true makes the Gateway refuse WebSockets, and ask their clients to move to another
-// server; it closes those that await a reply, and ends event streams. Other HTTP callers, which know no other server, may still
-// wait for storage to return.
+// server; it closes those that await a reply, and ends and refuses event streams. See refusesHTTPCalls for other callers.
 func (g *Gateway) SetIsolated(isIsolated bool) {
 	g.isIsolated.Store(isIsolated)
 	if g.isEvicting() {
 		g.evictConnections(g.getTime())
 	}
+}
+
+// refusesHTTPCalls reports whether the server is isolated, and last knew of another to which a proxy or the caller can send a retry.
+// The callers of a single server wait for storage to return.
+func (g *Gateway) refusesHTTPCalls() bool {
+	return g.isIsolated.Load() && g.config.GetView != nil && len(g.config.GetView().ListTimely()) > 0
 }
 
 func (g *Gateway) isDraining() bool {
@@ -239,6 +246,9 @@ func (g *Gateway) admit(holder *account, amount usage) *function.Error {
 	}
 	if g.isRefusing.Load() {
 		return errNotAccepting
+	}
+	if g.isIsolated.Load() {
+		return errIsolated
 	}
 	if failure := g.descriptors.checkPersistentSocket(); failure != nil {
 		return failure

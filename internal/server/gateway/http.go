@@ -147,6 +147,9 @@ func (g *Gateway) HandleCaller(method, path string, handler func(http.ResponseWr
 		if err == nil && g.isRefusing.Load() {
 			err = errNotAccepting
 		}
+		if err == nil && g.refusesHTTPCalls() {
+			err = errIsolated
+		}
 		if err != nil {
 			writeRefusal(writer, request, function.ToError(err), false)
 			return
@@ -237,7 +240,13 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 		defer g.releaseRequest(&holder, &memory, charge)
 		responses := make(chan protocol.Response, 1)
 		g.startRequest(call, principal, &memory, func(finished protocol.Response) { responses <- finished })
-		response = <-responses
+		select {
+		case response = <-responses:
+		case <-g.callEvictions:
+			writeEviction(writer, call)
+			<-responses // the call uses memory until then
+			return
+		}
 	}
 	var outputCharge budget.Charge
 	defer memory.Release(&outputCharge)
@@ -252,6 +261,18 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 	} else if response.Error != nil {
 		writer.Header().Del(requestIDHeader) // the error is not stored under a generated id
 	}
+	writeResponse(writer, &response)
+}
+
+// writeEviction answers a call that is in progress on an isolated server, so that its caller can retry on another.
+func writeEviction(writer http.ResponseWriter, call *protocol.Request) {
+	failure := errIsolated
+	if call.Type == protocol.TypeMutation {
+		failure = function.NewError(errorcode.OutcomeUnknown, "the mutation may have committed, but %s", errIsolated.Message)
+	}
+	response := protocol.Response{Error: toClientError(failure, false)}
+	response.Error.RequestID = call.RequestID
+	writer.Header().Set("Connection", "close") // a further request would wait for this handler
 	writeResponse(writer, &response)
 }
 

@@ -155,6 +155,9 @@ func (g *Gateway) sweepConnections(now time.Duration) {
 	if g.isRefusing.Load() || g.isIsolated.Load() {
 		g.endEventStreams(g.CountConnections())
 	}
+	if g.refusesHTTPCalls() {
+		signalReceivers(g.callEvictions, int(g.httpCallCount.Load()))
+	}
 }
 
 // isEvicting waits while clients follow their move lines, since a drain would make them abandon their dials and start again.

@@ -114,14 +114,19 @@ func (g *Gateway) moveEventStreams(count int) {
 
 // endEventStreams ends up to maxCount streams, and skips those that are writing.
 func (g *Gateway) endEventStreams(maxCount int) (endedCount int) {
-	for ; endedCount < maxCount; endedCount++ {
+	return signalReceivers(g.streamMoves, maxCount)
+}
+
+// signalReceivers sends to up to maxCount goroutines that are waiting on signals.
+func signalReceivers(signals chan<- struct{}, maxCount int) (sentCount int) {
+	for ; sentCount < maxCount; sentCount++ {
 		select {
-		case g.streamMoves <- struct{}{}:
+		case signals <- struct{}{}:
 		default:
-			return endedCount
+			return sentCount
 		}
 	}
-	return endedCount
+	return sentCount
 }
 
 // newDrainLine names the servers that have room.

@@ -44,7 +44,6 @@ func newChangesCommand() *cobra.Command {
 			if cluster != "" && from == "" {
 				return errors.New("--cluster needs --from")
 			}
-			target.idleTimeout = transferIdleTimeout
 			follower := changeFollower{
 				target: target, parameters: url.Values{"table": tableNames, "from": {from}, "cluster": {cluster}}, output: cancelableWriter{command.Context(), command.OutOrStdout()},
 				onRetry: func(err error) { command.PrintErrln("reconnecting:", err) },
@@ -65,6 +64,10 @@ func newChangesCommand() *cobra.Command {
 // reconnectTimeout is how long a stream that has begun may go without a line.
 const reconnectTimeout = 10 * time.Minute
 
+// minStreamIdleTimeout is the silence after which a stream is resumed. A server sends a line each second while storage answers.
+// Tests shorten it.
+var minStreamIdleTimeout = 3 * time.Second
+
 // changeFollower copies the whole lines of a change stream, and resumes the stream after its last line.
 type changeFollower struct {
 	target     *serverTarget
@@ -73,6 +76,8 @@ type changeFollower struct {
 	onRetry    func(error)
 	lineCount  int
 	outputErr  error
+	// timeoutCount doubles the idle timeout, since a stream is also silent while it waits for storage.
+	timeoutCount int
 }
 
 // follow never returns nil.
@@ -95,13 +100,50 @@ func (f *changeFollower) canResume(err error) bool {
 	return f.lineCount > 0 && f.outputErr == nil && (!isRefusal || failure.IsRetryable)
 }
 
+// getIdleTimeout is long until the first line, before which the stream cannot be resumed.
+func (f *changeFollower) getIdleTimeout() time.Duration {
+	if f.lineCount == 0 {
+		return transferIdleTimeout
+	}
+	return min(minStreamIdleTimeout<<min(f.timeoutCount, 10), transferIdleTimeout)
+}
+
+var errStreamIdle = errors.New("the server sent nothing")
+
+// idleReader cancels the request of source if a read exceeds the current timeout.
+type idleReader struct {
+	source     io.Reader
+	cancel     context.CancelCauseFunc
+	getTimeout func() time.Duration
+}
+
+func (r *idleReader) startTimer() *time.Timer {
+	timeout := r.getTimeout()
+	return time.AfterFunc(timeout, func() { r.cancel(fmt.Errorf("%w for %v", errStreamIdle, timeout)) })
+}
+
+func (r *idleReader) Read(buffer []byte) (int, error) {
+	defer r.startTimer().Stop()
+	return r.source.Read(buffer)
+}
+
 func (f *changeFollower) copyResponse(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startTime, source := time.Now(), &idleReader{cancel: cancel, getTimeout: f.getIdleTimeout}
+	defer func() {
+		if errors.Is(context.Cause(ctx), errStreamIdle) {
+			f.timeoutCount++
+		}
+	}()
+	timer := source.startTimer()
 	body, err := f.target.sendRequest(ctx, http.MethodGet, bulk.ChangesPath+"?"+f.parameters.Encode(), nil)
-	if err != nil {
+	if timer.Stop(); err != nil {
 		return err
 	}
 	defer body.Close()
-	for lines := bufio.NewReaderSize(body, 1<<16); ; f.lineCount++ {
+	source.source = body
+	for lines := bufio.NewReaderSize(source, 1<<16); ; f.lineCount++ {
 		text, err := lines.ReadBytes('\n')
 		if err != nil {
 			return fmt.Errorf("the connection ended: %w", err)
@@ -116,7 +158,11 @@ func (f *changeFollower) copyResponse(ctx context.Context) error {
 		if _, f.outputErr = f.output.Write(text); f.outputErr != nil {
 			return f.outputErr
 		}
-		f.parameters.Set("from", strconv.FormatUint(max(line.Timestamp, line.Resolved), 10))
+		position := strconv.FormatUint(max(line.Timestamp, line.Resolved), 10)
+		if position != f.parameters.Get("from") && time.Since(startTime) > transferIdleTimeout {
+			f.timeoutCount = 0
+		}
+		f.parameters.Set("from", position)
 		f.parameters.Set("cluster", line.Cluster)
 		f.parameters.Set(bulk.ResumedParameter, "true")
 	}

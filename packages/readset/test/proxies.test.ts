@@ -272,6 +272,27 @@ describe("proxies", { skip }, () => {
     }
   });
 
+  test("nginx skips a server whose machine answers no packet", { timeout: 45_000 }, async (t) => {
+    // The kernel drops further SYNs once the accept queue of a blocked process is full.
+    const script = `const server = net.createServer().listen({ port: 0, host: "127.0.0.1", backlog: 1 }, () => {
+      fs.writeSync(1, String(server.address().port));
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+    });`;
+    const blocked = spawn(process.execPath, ["-e", script]);
+    t.after(() => blocked.kill("SIGKILL"));
+    const port = Number(String(await once(blocked.stdout, "data")));
+    for (let count = 0; count < 2; count++) {
+      const socket = connect(port, "127.0.0.1").on("error", () => undefined);
+      t.after(() => socket.destroy());
+      await once(socket, "connect");
+    }
+    const url = await startProxy(t, SETUPS[0]!, [`http://127.0.0.1:${port}`, cluster.urls[0]!]);
+    for (const path of ["/healthz", "/healthz"]) {
+      const request = get(url + path, { rejectUnauthorized: false, agent: false });
+      assert.equal(((await once(request, "response")) as [IncomingMessage])[0].resume().statusCode, 200);
+    }
+  });
+
   test("HAProxy offers no WebSockets over HTTP/2", async (t) => {
     const session = connectHttp2(await startProxy(t, SETUPS[2]!), { ca: await readFile(certificateFile) });
     const [settings] = (await once(session, "remoteSettings")) as [Settings];
