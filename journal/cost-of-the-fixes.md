@@ -33,3 +33,17 @@ The first run of `b2b05ff` reached my timeout of 55 s, but had printed its whole
 - In the quiet pairs, latency and the servers' CPU show no cost, and the servers' memory is at most 2.4% higher. Both builds carry scale 0.13 in the median run; no higher scale was run.
 - Against `b2b05ff`, the medians are 0.43 times the p50, 0.41 times the p99, 0.59 times the storage CPU and 0.70 times the server CPU. Storage's peak memory is higher: 2,307 to 2,407 MiB against 1,369 to 1,534.
   The two builds' default layouts differ: 4 regions against 407.
+
+## With equal interference
+
+The first verdict rests on one pair with unequal steal. So `7038974d` and `fde08328` alternated at scale 0.13 while a real-time process on each of the 16 cores took a fixed share of it, from the warm-up on.
+Its bursts were exponential, with the same seeds for both builds. The host took at most 1 s in each run, and no run had a violation.
+
+| Share taken; mean burst | Build | Claim p50 / p99, ms | Late updates | Refusals |
+|---|---|---|---|---|
+| A quarter; 15 ms | `7038974d` | 75 / 328; 40 / 138; 46 / 170 | 0 | 0 |
+| | `fde08328` | 49 / 141; 38 / 151; 74 / 244 | 0 | 0 |
+| Half; 50 ms | `7038974d` | 1,106 / 8,847; 248 / 918; 2,114 / 10,289 | 3,491; 0; 6,619 | 64,382; 0; 74,372 |
+| | `fde08328` | 2,228 / 12,780; 1,278 / 12,583; 395 / 2,007 | 1,737; 0; 0 | 70,216; 35,201; 1,972 |
+
+**No regression shows.** With half of the cores taken, this load is above the capacity of both builds, and each had runs like the bad one above. The fixed build then has fewer late pushes, and a longer wait for refused claims.

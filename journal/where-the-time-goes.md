@@ -144,6 +144,26 @@ Cells are the worst push and the slowest answer, in seconds. The faults of a run
 
 The last two were late before any fault, by up to 7 and 11 s. In the first of them, a server that lost 4 cores had shed its clients, looked healthy while idle, and took 65 sockets in the two faults. It then ran only 400 to 1,900 subscriptions a second, and their first results waited up to 31 s.
 
+### One store
+
+One run of fde08328 had 110 s of traffic, and four faults of 6 s each, at least 15 s apart. It checked 5.7 million results, and failed with 5,138 late updates. Without a fault, the worst push of a second was 0.2 to 1.4 s.
+
+| Fault | Worst push; slowest answer, s | With 7038974d, on other hosts |
+|---|---|---|
+| The oracle is killed | **4.5; 3.7** | 1.0; 3.6 |
+| Another store is killed | 0.6; 1.0 | 0.5; 0.7 |
+| Another store is paused | 0.7; 1.2 | 0.8; 1.9 |
+| The oracle is paused | **4.9; 5.8** | Not run |
+
+**The oracle's failover was not the delay.** Timestamps returned after 0.6 s, and ten of the twelve servers had a current frontier within 1.2 s. The others needed up to 1.6 s, and then had to commit and push the backlog.
+In each fault two servers became late enough to move clients: one lost 2.2 to 2.6 cores to its host, and one had a processor that spent 1.4 times as long on less work. After the pause the first was 1.9 s late, and its mutations waited 3.4 s for admission.
+The two builds did not share machines, so this run neither shows nor excludes a regression from 1.0 s.
+
+### A proxy, and a slow server
+
+Three runs of each at scale 0.1 on 32 idle cores, with fde08328, are in [the manual](../docs/guarantees.md#under-faults). All miss 2 s. Those behind HAProxy failed with 4,756, 886 and 202,583 late updates, at 71, 14 and 293 s of steal.
+In the last, a kill cost 121,579 dials for 22,933 reconnects. Beside a slow server a resume takes under 0.8 s, so the rest of its 3.5 to 4.7 s passes before that server has sent `move`.
+
 ## Pushed further
 
 | Load, one run each | What happened |
@@ -168,6 +188,9 @@ Other runs, at 135b38f5 with one setting changed: CUBIC instead of BBR, 95 / 385
 | Claim p99 of 150 ms | The network's own p99 is 26 to 102 ms for one round trip, and the generators lag by 30 to 69 ms. Two to five servers of twelve lose over 2 cores, and only one may shed | `ServerOnASlowLinkMovesItsClientsSlowly` |
 | 340,000 sockets | A socket costs 5 packets a second. A server's tunnel then carries 76,000, with a round trip of 13 ms. Heartbeats are a quarter of the writes, and the bound of 2 s needs them | `NearlyFullLinkStaysCongestedAfterALongStall` |
 | A server, a zone, the slowest answer | A server with a backlog gets 4.2 to 4.5 of its 8 cores: the host takes 1, and 2 threads wait in the kernel while 1.5 cores idle. Its steady load needs 2.7, and 1.5 times that after a zone | `MassResumeMissesItsDeadline` |
+| The oracle's failure | The slowest servers have no spare CPU for the backlog of 0.6 s without timestamps | `MassResumeMissesItsDeadline` has the same shortage |
+| Behind HAProxy | Departures take up to 1.6 s after a pause and 2.5 s after an isolation, and the resumes then share the cores with the proxy | `MassResumeMissesItsDeadline` |
+| One slow server | It moves its clients gradually, with the CPU or bandwidth that it lacks | `ServerOnASlowLinkMovesItsClientsSlowly` |
 | Bystanders of a hot write | Their p99 is 159 ms or more without the herd, for the reasons above | None |
 
 A server would gain most from fewer sleeps of its threads, since each wake-up waits in that kernel. The mutex of the storage client is the largest cause of them in a failover.
