@@ -97,8 +97,8 @@ Later runs, with all other fixes, **missed the budget** during the large calls:
 | The same, before the [second exemption](bugs/lost-region-holds-run-memory.md) | 1,033 | 1,082 |
 | 4; about 40 | 884 | 1,027 |
 
-So that exemption is not the cause. These peaks have not been profiled. At 1 GiB the limits of the server's parts add up to over 1.5 GiB, mostly because TypeScript heaps
-get at least the 512 MiB of one run (`TestKnownIssuePartsOfAServerExceedASmallMemoryBudget`).
+So that exemption is not the cause. [A later profile](memory-guard.md) found what held these peaks. At 1 GiB the limits of the server's parts add up to over 1.5 GiB, mostly because TypeScript heaps
+get at least the 512 MiB of one run.
 
 ## Cost
 

@@ -13,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -196,5 +197,26 @@ func TestClientKnowsTheEndOfALeaderlessRegion(t *testing.T) {
 		c.sleep(5 * time.Second)
 		require.Equal(t, region.End, c.client.FindLeaderlessEnd([]byte("n")))
 		require.Nil(t, c.client.FindLeaderlessEnd(region.End))
+	})
+}
+
+func TestConcurrentReadsDivideTheMemoryOfReplies(t *testing.T) {
+	const rowBytes, rowCount, memoryBytes = 32 << 10, 16, 384 << 10
+	runCluster(t, 3, storage.Tuning{ReadReplyMemoryBytes: memoryBytes, WorkerCount: 4}, func(c *testCluster) {
+		for index := range rowCount {
+			c.write(strings.Repeat("x", rowBytes), fmt.Sprint("n", index))
+		}
+		report := c.findRegion("n")
+		c.moveRegion(report.Region.Id, 0, 1, 2)
+		request := &wire.Read{RegionId: report.Region.Id, Stamp: wire.NewStamp(c.getStamp()), Ranges: []*wire.ReadRange{{Span: newSpan("n", "o")}}}
+		e := c.nodes[0].engine
+		e.slowSpan, e.stallEndTime = mvcc.GetEngineSpan(newSpan("n", "o").ToKV()), c.nodes[0].Now()+100*time.Millisecond
+		var rowCounts []int
+		c.runConcurrently(3, func(int) {
+			result := c.call(0, newMessage(request)).GetReadReply().GetResults()[0]
+			require.NotEmpty(t, result.ResumeKey)
+			rowCounts = append(rowCounts, len(kv.PackedPairs(result.Pairs).Unpack()))
+		})
+		require.ElementsMatch(t, []int{12, 6, 4}, rowCounts)
 	})
 }

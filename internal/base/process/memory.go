@@ -59,6 +59,8 @@ type memoryUsage struct {
 	time             time.Time
 	cpuTime          time.Duration
 	liveHeapBytes    int64
+	objectBytes      int64 // live or not
+	freeBytes        int64 // of the heap, and not returned to the system
 	allocatedBytes   int64 // since the start of the process
 	collectionCount  uint64
 	runtimeBytes     int64 // what the runtime counts against its memory limit
@@ -70,6 +72,7 @@ func measureMemoryUsage() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	self, _ := procfs.Self()
@@ -78,6 +81,8 @@ func measureMemoryUsage() memoryUsage {
 		time:            time.Now(),
 		cpuTime:         GetCPUTime(),
 		liveHeapBytes:   int64(samples[0].Value.Uint64()),
+		objectBytes:     int64(samples[5].Value.Uint64()),
+		freeBytes:       int64(samples[6].Value.Uint64()),
 		allocatedBytes:  int64(samples[1].Value.Uint64()),
 		collectionCount: samples[2].Value.Uint64(),
 		runtimeBytes:    int64(samples[3].Value.Uint64() - samples[4].Value.Uint64()),
@@ -85,11 +90,24 @@ func measureMemoryUsage() memoryUsage {
 	}
 }
 
+func (u memoryUsage) getExternalBytes() int64 { return max(u.residentBytes-u.runtimeBytes, 0) }
+
+// getTotalBytes includes the pages that the runtime has allocated and not touched.
+func (u memoryUsage) getTotalBytes() int64 { return u.runtimeBytes + u.getExternalBytes() }
+
+func (m Memory) getMarginBytes() int64 {
+	return max(m.BudgetBytes/marginDivisor, min(minMarginBytes, m.BudgetBytes/maxMarginDivisor))
+}
+
+// computeLimitBytes returns the argument of debug.SetMemoryLimit for a process with externalBytes outside the runtime.
+func (m Memory) computeLimitBytes(externalBytes int64) int64 {
+	return max(m.BudgetBytes-m.getMarginBytes()-externalBytes, 0)
+}
+
 // collectorSettings are derived from one memoryUsage.
 type collectorSettings struct {
 	headroomBytes int64
-	gcPercent     int   // for debug.SetGCPercent
-	limitBytes    int64 // for debug.SetMemoryLimit
+	gcPercent     int // for debug.SetGCPercent
 }
 
 func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
@@ -98,12 +116,9 @@ func (m Memory) computeSettings(usage memoryUsage) collectorSettings {
 	if !usage.isAllocatingFast {
 		headroomBytes = min(headroomBytes, liveBytes*maxHeadroomPercent/100)
 	}
-	externalBytes := max(usage.residentBytes-usage.runtimeBytes, 0)
-	marginBytes := max(m.BudgetBytes/marginDivisor, min(minMarginBytes, m.BudgetBytes/maxMarginDivisor))
 	return collectorSettings{
 		headroomBytes: headroomBytes,
 		gcPercent:     int(backstopPercent*headroomBytes/liveBytes + 1),
-		limitBytes:    max(m.BudgetBytes-marginBytes-externalBytes, 0),
 	}
 }
 
@@ -122,9 +137,9 @@ func (s collectorSettings) isCollectionDue(garbageBytes, recentBytes int64, coll
 }
 
 // adjustCollector never returns. It starts each collection itself, so that collectGarbage can choose its processors, and no
-// goroutine has to assist. GOGC replaces the headroom, and GOMEMLIMIT can lower the limit.
-func (m Memory) adjustCollector() {
-	maxLimitBytes, hasFixedPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") != ""
+// goroutine has to assist. GOGC replaces the headroom. measure returns the current usage.
+func (m Memory) adjustCollector(measure func() memoryUsage) {
+	hasFixedPercent := os.Getenv("GOGC") != ""
 	var current collectorSettings
 	var fastAllocationEnd time.Time
 	var recentBytes int64
@@ -132,21 +147,16 @@ func (m Memory) adjustCollector() {
 	var isCollecting atomic.Bool
 	var meter idleMeter              // guarded by isCollecting
 	var collectionTime time.Duration // likewise
-	stepBytes := max(m.BudgetBytes/64, 1)
 	for ticker := time.NewTicker(adjustmentInterval); ; <-ticker.C {
-		wasCollecting, usage := isCollecting.Load(), measureMemoryUsage()
+		wasCollecting, usage := isCollecting.Load(), measure()
 		if !previous.time.IsZero() && usage.allocatedBytes-previous.allocatedBytes >= fastAllocationBytes {
 			fastAllocationEnd = usage.time.Add(fastAllocationTime)
 		}
 		usage.isAllocatingFast = usage.time.Before(fastAllocationEnd)
 		settings := m.computeSettings(usage)
-		settings.limitBytes = min(settings.limitBytes/stepBytes*stepBytes, maxLimitBytes)
-		// Each of these calls stops the world, so an unchanged setting is not repeated.
+		// The call stops the world, so an unchanged setting is not repeated.
 		if settings.gcPercent != current.gcPercent && !hasFixedPercent {
 			debug.SetGCPercent(settings.gcPercent)
-		}
-		if settings.limitBytes != current.limitBytes {
-			debug.SetMemoryLimit(settings.limitBytes)
 		}
 		if usage.collectionCount != collected.collectionCount {
 			collected = usage

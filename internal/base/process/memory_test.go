@@ -31,8 +31,8 @@ func TestSmallHeapGetsTheFullHeadroomOnlyWhileItAllocatesFast(t *testing.T) {
 
 func TestMemoryOutsideTheRuntimeLowersItsLimit(t *testing.T) {
 	for residentBytes, expected := range map[int64]int64{0: 9 * gibibyte, 3 * gibibyte: 9 * gibibyte, 5 * gibibyte: 7 * gibibyte, 20 * gibibyte: 0} {
-		settings := Memory{BudgetBytes: 10 * gibibyte}.computeSettings(memoryUsage{runtimeBytes: 3 * gibibyte, residentBytes: residentBytes})
-		require.Equal(t, expected, settings.limitBytes)
+		usage := memoryUsage{runtimeBytes: 3 * gibibyte, residentBytes: residentBytes}
+		require.Equal(t, expected, Memory{BudgetBytes: 10 * gibibyte}.computeLimitBytes(usage.getExternalBytes()))
 	}
 }
 
@@ -57,6 +57,6 @@ func TestOnlyLastingAllocationStartsACollectionEarly(t *testing.T) {
 
 func TestSmallBudgetHasALargerMargin(t *testing.T) {
 	for budgetBytes, expectedMarginBytes := range map[int64]int64{600 << 20: 100 << 20, gibibyte: minMarginBytes, 10 * gibibyte: gibibyte} {
-		require.Equal(t, budgetBytes-expectedMarginBytes, Memory{BudgetBytes: budgetBytes}.computeSettings(memoryUsage{}).limitBytes)
+		require.Equal(t, budgetBytes-expectedMarginBytes, Memory{BudgetBytes: budgetBytes}.computeLimitBytes(0))
 	}
 }

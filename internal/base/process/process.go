@@ -1,6 +1,6 @@
-// Package process holds the settings of the collector and the operating system with which a node's process runs faster. None
-// changes what the node does, so one that the system refuses is ignored. journal/process-settings.md has
-// the measurements.
+// Package process keeps a node's process within its memory budget, and holds the settings of the collector and the operating
+// system with which it runs faster. No setting changes what the node does, so one that the system refuses is ignored.
+// journal/process-settings.md has the measurements.
 package process
 
 import (
@@ -22,6 +22,8 @@ func Tune(memory Memory) {
 		if y, err := newYielder(); err == nil {
 			processYielder.Store(y)
 		}
-		go memory.adjustCollector()
+		g := newGuard(memory, newGuardedRuntime())
+		processGuard.Store(g)
+		go memory.adjustCollector(g.refresh)
 	})
 }

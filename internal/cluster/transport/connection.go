@@ -5,12 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (
 	// maxQueueBytes is the backlog of one connection above which frames are dropped.
 	maxQueueBytes = 64 << 20
+	// maxSmallFrameBytes is the largest frame that a process without free memory adds to a backlog above maxRetainedBytes.
+	maxSmallFrameBytes = 64 << 10
 	// maxRetainedBytes is the largest write buffer that a connection keeps for reuse.
 	maxRetainedBytes = 1 << 20
 	// writeChunkBytes is how much a blocking write must transfer to count as progress. Smaller
@@ -29,12 +32,15 @@ type connection struct {
 	roundTrips   roundTripMeter
 	maxVersion   atomic.Uint32 // the highest cluster version that the peer supports, or 0 before its first frame
 
-	mutex     sync.Mutex
-	socket    *socket // nil while dialing
-	queue     []byte
-	spare     []byte
-	isWriting bool // one goroutine at a time writes; true until the hellos are exchanged
-	isClosed  bool
+	mutex  sync.Mutex
+	socket *socket // nil while dialing
+	// backlog has the frames before those of queue, oldest first. One growing buffer would take three times their memory.
+	backlog      [][]byte
+	backlogBytes int
+	queue        []byte // not empty unless backlog is
+	spare        []byte
+	isWriting    bool // one goroutine at a time writes; true until the hellos are exchanged
+	isClosed     bool
 }
 
 // reception follows the goroutine that reads a connection.
@@ -78,16 +84,17 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || len(c.queue) > maxQueueBytes {
+	queuedBytes := c.backlogBytes + len(c.queue)
+	if c.isClosed || queuedBytes > maxQueueBytes || size > maxSmallFrameBytes && queuedBytes > maxRetainedBytes && process.IsMemoryFull() {
 		return false
 	}
-	switch {
-	case largeFrame == nil:
+	if len(c.queue) > 0 && len(c.queue)+size > maxRetainedBytes {
+		c.backlog, c.backlogBytes, c.queue = append(c.backlog, c.queue), queuedBytes, nil
+	}
+	if largeFrame == nil {
 		c.queue = appendFrame(c.queue, envelope, size)
-	case len(c.queue) == 0:
+	} else {
 		c.queue = largeFrame
-	default:
-		c.queue = append(c.queue, largeFrame...)
 	}
 	if c.isWriting {
 		return true
@@ -137,10 +144,15 @@ func (c *connection) writeAll(buffer []byte) error {
 	return nil
 }
 
-// takeQueueAndUnlock returns the bytes to write to the raw socket.
+// takeQueueAndUnlock returns the next bytes to write to the raw socket.
 func (c *connection) takeQueueAndUnlock() []byte {
 	buffer := c.queue
-	c.queue, c.spare = c.spare, nil
+	if len(c.backlog) == 0 {
+		c.queue, c.spare = c.spare, nil
+	} else {
+		buffer, c.backlog[0] = c.backlog[0], nil
+		c.backlog, c.backlogBytes = c.backlog[1:], c.backlogBytes-len(buffer)
+	}
 	c.mutex.Unlock()
 	c.roundTrips.recordWrite(buffer, time.Since(clockEpoch))
 	return c.socket.encrypt(buffer)
@@ -177,7 +189,7 @@ func (c *connection) isStalled() bool {
 func (c *connection) close() {
 	c.mutex.Lock()
 	socket := c.socket
-	c.isClosed, c.queue = true, nil
+	c.isClosed, c.backlog, c.backlogBytes, c.queue = true, nil, 0, nil
 	c.mutex.Unlock()
 	if socket != nil {
 		_ = socket.raw.Close() // closing the TLS layer would wait to write an alert

@@ -268,7 +268,7 @@ func checkQueueUntilReset(t *testing.T, client *testProcess) {
 		client.Send(address, envelope)
 	}
 	stalled.mutex.Lock()
-	require.LessOrEqual(t, len(stalled.queue), maxQueueBytes+2<<20)
+	require.LessOrEqual(t, stalled.backlogBytes+len(stalled.queue), maxQueueBytes+2<<20)
 	stalled.mutex.Unlock()
 
 	client.sendUntil(t, address, func() bool {
@@ -414,4 +414,24 @@ func FuzzReadConnection(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestBacklogKeepsItsOrderAndIsNotCopied(t *testing.T) {
+	stalled, sizes := newConnection(nil), []int{100, 700 << 10, 700 << 10, 100, 3 << 20, 100, 2 << 20, 2 << 20}
+	var expected []byte
+	for index := range 4 * len(sizes) {
+		envelope := newEnvelope(uint64(index), sizes[index%len(sizes)])
+		require.True(t, stalled.send(envelope, envelope.SizeVT()))
+		expected = appendFrame(expected, envelope, envelope.SizeVT())
+	}
+	var written []byte
+	for stalled.socket = (&socket{}); len(stalled.queue) > 0; {
+		stalled.mutex.Lock()
+		buffer := stalled.takeQueueAndUnlock()
+		require.Less(t, cap(buffer), 4<<20)
+		clear(buffer[clockOffset : clockOffset+4])
+		written = append(written, buffer...)
+	}
+	require.Zero(t, stalled.backlogBytes)
+	require.True(t, bytes.Equal(expected, written))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -26,6 +27,8 @@ const (
 	maxAccountBytes = 512 << 20
 	// accountBytes is the memory of an idle connection.
 	accountBytes = 2 << 10
+	// maxSmallChargeBytes is the largest new work that a process without free memory accepts.
+	maxSmallChargeBytes = 256 << 10
 	// reserveDivisor sets the part of a Budget that subscriptions cannot take, and the part of an account's limit that its requests always have.
 	reserveDivisor = 8
 )
@@ -194,6 +197,8 @@ func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpos
 		return function.NewError(errorcode.Overloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit))
 	case heldBytes > accountLimit:
 		return function.NewLimitError("this connection has reached its limit of %s of memory", formatBytes(accountLimit))
+	case addedBytes > maxSmallChargeBytes && purpose != ForUpdate && process.IsMemoryFull():
+		return function.NewError(errorcode.Overloaded, "the server has no free memory for another %s", formatBytes(addedBytes))
 	case heldBytes+payer.usedBytes.Load()+addedBytes > freeBytes:
 		return function.NewError(errorcode.Overloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
 	}

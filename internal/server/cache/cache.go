@@ -23,6 +23,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/keygroup"
@@ -48,7 +49,6 @@ type Cache struct {
 	store        kv.Store
 	logger       *slog.Logger
 	metrics      metrics
-	maxBytes     int
 	hashSeed     uint64
 	closeSignal  host.Signal
 	isClosed     atomic.Bool
@@ -62,11 +62,13 @@ type Cache struct {
 	runMemory    runMemory
 	appliedStamp atomic.Pointer[kv.Stamp] // of the last feed update that was applied
 
+	removeFromProcess  func()
 	samplerCloseSignal host.Signal
 	earlierFrontier    atomic.Pointer[kv.Frontier] // nil for the first StallDelay
 
 	// mutex serializes all changes of points, segments and log, and guards the fields below.
 	mutex        sync.Mutex
+	maxBytes     int // Config.MaxBytes, unless the process needs the memory
 	flights      map[string]*flight
 	gapStates    map[string]gapState // by the prefix of the index
 	evictionHand clockHand
@@ -103,6 +105,7 @@ func New(config Config) *Cache {
 	c.appliedStamp.Store(&kv.Stamp{})
 	c.metrics = newMetrics(config.Registerer, c)
 	c.samplerCloseSignal = c.host.NewSignal()
+	c.removeFromProcess = process.AddCache(c, c.maxBytes)
 	c.host.Go(c.sampleFrontiers)
 	c.host.Go(c.startFollowing)
 	c.host.Go(c.sweepIdleEntries)
@@ -112,6 +115,7 @@ func New(config Config) *Cache {
 // Close ends the background tasks.
 func (c *Cache) Close() {
 	c.isClosed.Store(true)
+	c.removeFromProcess()
 	c.closeSignal.Notify()
 	c.samplerCloseSignal.Notify()
 }

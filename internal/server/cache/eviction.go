@@ -76,6 +76,25 @@ type clockHand struct {
 
 func (c *Cache) getMemoryBytes() int { return c.points.getMemoryBytes() + c.segments.byteCount }
 
+// GetUsedBytes implements process.Cache.
+func (c *Cache) GetUsedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getMemoryBytes()
+}
+
+// SetLimitBytes implements process.Cache. It evicts in steps, between which the feed proceeds.
+func (c *Cache) SetLimitBytes(limitBytes int) {
+	const stepBytes = 512 << 10
+	for isDone := false; !isDone; {
+		c.mutex.Lock()
+		c.maxBytes = max(limitBytes, min(c.maxBytes, c.getMemoryBytes())-stepBytes)
+		c.enforceMemoryLimit()
+		isDone = c.maxBytes == limitBytes
+		c.mutex.Unlock()
+	}
+}
+
 // enforceMemoryLimit requires c.mutex, which the feed needs. If all entries have been read since the hand passed them, CLOCK would visit
 // the whole cache twice before it evicts one. So each maxAgedCount visits make entries with the next higher counter evictable too.
 func (c *Cache) enforceMemoryLimit() {

@@ -141,3 +141,14 @@ func TestWrittenEntriesLeaveTheCacheUnlessAQueryReadsThemAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestCacheShrinksToALowerLimitAndKeepsIt(t *testing.T) {
+	c := newFullCache()
+	capacityBytes := c.GetUsedBytes()
+	c.SetLimitBytes(capacityBytes / 8)
+	require.Equal(t, capacityBytes/8, c.maxBytes)
+	require.LessOrEqual(t, c.GetUsedBytes(), capacityBytes/8)
+	require.Positive(t, c.segments.count)
+	c.SetLimitBytes(capacityBytes)
+	require.Equal(t, capacityBytes, c.maxBytes)
+}

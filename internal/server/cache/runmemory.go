@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -25,11 +28,21 @@ const (
 	maxOlderWaiterCount = 16
 )
 
+// runClass names the runs that take turns at the exemption. Their timeouts differ, so in one queue those that wait longest would get all turns.
+type runClass uint8
+
+const (
+	internalRun runClass = iota // a transaction of the server itself
+	mutationRun
+	queryRun
+	runClassCount
+)
+
 // runMemory bounds the rows that all runs in progress have read or written, and the transactions that await their outcomes. A run learns
 // its size only as it goes, so it reserves in steps.
 //
 // A step is granted if the run then holds no more than remains free, so large runs leave room for smaller runs. Any other step waits.
-// All runs may be waiting, so the oldest waiter becomes the exempt run, which continues up to the limits of one run. Its commit may wait
+// All runs may be waiting, so one becomes the exempt run, which continues up to the limits of one run. Its commit may wait
 // for a region that is down, so a query can be exempt beside that commit. Together they hold at most limitBytes, one run and one commit.
 // See journal/memory-budget.md and journal/memory-of-writes.md.
 type runMemory struct {
@@ -39,9 +52,11 @@ type runMemory struct {
 	usedBytes int // without exempt and exemptCommit
 	exempt    *reservation
 	// exemptCommit is the commit of an exempt run, if it exceeds the free memory. While it is set, only a query becomes exempt.
-	exemptCommit *reservation
-	waiters      []*reservation // oldest first
-	runCount     uint64
+	exemptCommit   *reservation
+	waiters        []*reservation // oldest first
+	runCount       uint64
+	exemptionCount uint64
+	lastExemptions [runClassCount]uint64 // exemptionCount at the last turn of each class
 }
 
 // reservation is the part of runMemory that one run holds. runMemory.mutex guards its writes.
@@ -51,11 +66,11 @@ type reservation struct {
 	heldBytes      int
 	requestedBytes int
 	isWaiting      atomic.Bool
-	isQuery        bool // Options.IsQuery; set before each request
+	class          runClass // set before each request
 }
 
 // request starts to raise r to totalBytes. r.isWaiting is true until that is granted, which notifies r.signal. It returns
-// the number of older runs that r waits behind.
+// the number of older runs of its class that r waits behind.
 func (m *runMemory) request(r *reservation, totalBytes int) (olderWaiterCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -69,7 +84,12 @@ func (m *runMemory) request(r *reservation, totalBytes int) (olderWaiterCount in
 		index--
 	}
 	m.waiters = slices.Insert(m.waiters, index, r)
-	return index
+	for _, waiter := range m.waiters[:index] {
+		if waiter.class == r.class {
+			olderWaiterCount++
+		}
+	}
+	return olderWaiterCount
 }
 
 // tryExtend raises r to totalBytes if that needs neither a wait nor a new exemption.
@@ -93,17 +113,42 @@ func (m *runMemory) tryGrant(r *reservation, canExempt bool) bool {
 	case m.exempt == r:
 	case r.requestedBytes <= m.limitBytes-usedBytes:
 		m.usedBytes, r.heldBytes = usedBytes, r.requestedBytes
-	case canExempt && m.exempt == nil && (r.isQuery || m.exemptCommit == nil):
+	case canExempt && m.isExemptionFree(r.class):
 		m.exempt, m.usedBytes, r.heldBytes = r, m.usedBytes-r.heldBytes, 0
+		m.exemptionCount++
+		m.lastExemptions[r.class] = m.exemptionCount
 	default:
 		return false
 	}
 	return true
 }
 
+func (m *runMemory) isExemptionFree(class runClass) bool {
+	return m.exempt == nil && (class == queryRun || m.exemptCommit == nil)
+}
+
 func (m *runMemory) grantWaiters() {
+	m.grantFittingWaiters()
+	if next := m.chooseExemptWaiter(); next != nil {
+		m.tryGrant(next, true)
+		m.grantFittingWaiters()
+	}
+}
+
+// chooseExemptWaiter returns the oldest waiter of the class whose turn was longest ago, or nil.
+func (m *runMemory) chooseExemptWaiter() (next *reservation) {
+	for _, waiter := range m.waiters {
+		if m.isExemptionFree(waiter.class) && (next == nil || m.lastExemptions[waiter.class] < m.lastExemptions[next.class]) {
+			next = waiter
+		}
+	}
+	return next
+}
+
+// grantFittingWaiters wakes the exempt run, and the waiters that need no exemption.
+func (m *runMemory) grantFittingWaiters() {
 	m.waiters = slices.DeleteFunc(m.waiters, func(waiter *reservation) bool {
-		if !m.tryGrant(waiter, true) {
+		if !m.tryGrant(waiter, false) {
 			return false
 		}
 		waiter.isWaiting.Store(false)
@@ -201,22 +246,29 @@ func (s *Snapshot) extendReservation(totalBytes int) bool {
 		// A run becomes exempt only after BeginBlocking, which may wait for an admission that the other waiters hold.
 		s.runBlocking(func() { s.awaitMemory(totalBytes) })
 	}
+	if addedBytes := totalBytes - s.reservedBytes; s.err == nil && addedBytes > 0 && !process.TryReserveHeap(addedBytes) {
+		s.runBlocking(func() { s.awaitProcessMemory(addedBytes, totalBytes) })
+	}
 	s.reservedBytes = totalBytes
 	return s.err == nil
 }
 
+// awaitMemory waits for at most half of the timeout of a query or a client's mutation. In a long queue, each turn would otherwise go
+// to a run whose caller is about to time out.
 func (s *Snapshot) awaitMemory(totalBytes int) {
 	c := s.cache
 	startTime, deadline := c.host.Now(), s.deadline
-	s.reservation.isQuery = s.options.IsQuery
+	s.reservation.class = s.getRunClass()
 	olderWaiterCount := c.runMemory.request(&s.reservation, totalBytes)
-	if s.options.ShedsLoad {
+	switch {
+	case s.options.ShedsLoad && olderWaiterCount >= maxOlderWaiterCount:
+		deadline = startTime
+	case s.options.ShedsLoad:
 		deadline = min(deadline, s.startTime+s.options.Timeout/2)
-		if olderWaiterCount >= maxOlderWaiterCount {
-			deadline = startTime
-		}
+	case s.options.IsQuery && deadline != host.Forever:
+		deadline = min(deadline, startTime+s.options.Timeout/2-s.memoryWaitTime)
 	}
-	for s.reservation.isWaiting.Load() && c.host.Now() < deadline {
+	for s.reservation.isWaiting.Load() && c.host.Now() < deadline && (s.options.IsAbandoned == nil || !s.options.IsAbandoned.Load()) {
 		s.err = cmp.Or(s.err, s.checkAssumedKeys())
 		if s.err != nil {
 			return
@@ -224,11 +276,34 @@ func (s *Snapshot) awaitMemory(totalBytes int) {
 		s.signal.Wait(max(0, min(StallDelay, deadline-c.host.Now())))
 	}
 	waitTime := c.host.Now() - startTime
+	s.memoryWaitTime += waitTime
 	if s.reservation.isWaiting.Load() {
 		s.err = function.NewError(errorcode.Overloaded, "the function waited %v, behind %d others, for memory that other large runs are using",
-			waitTime.Round(time.Millisecond), olderWaiterCount)
+			s.memoryWaitTime.Round(time.Millisecond), olderWaiterCount)
 	} else if s.options.IsQuery && s.deadline != host.Forever {
-		// A query that gets its turn just before its deadline would fail at its next storage read, and so would each query after it.
-		s.deadline += waitTime
+		s.deadline += waitTime // which is for storage
 	}
+}
+
+// awaitProcessMemory fails the snapshot unless the process has room for addedBytes. The runs of clients hold memory that a refusal
+// frees, so only the server's own transactions wait for it.
+func (s *Snapshot) awaitProcessMemory(addedBytes, totalBytes int) {
+	for !process.ReserveHeap(addedBytes) {
+		if s.getRunClass() != internalRun || s.cache.host.Now() >= s.deadline {
+			s.err = function.NewError(errorcode.Overloaded, "the function needs about %s of memory, which the server's --memory does not leave now",
+				humanize.IBytes(uint64(totalBytes)))
+			return
+		}
+		host.Sleep(s.cache.host, StallDelay)
+	}
+}
+
+func (s *Snapshot) getRunClass() runClass {
+	switch {
+	case s.options.IsQuery:
+		return queryRun
+	case s.options.ShedsLoad:
+		return mutationRun
+	}
+	return internalRun
 }

@@ -124,3 +124,42 @@ func TestPrefetchReservesMemoryAsItsRowsArrive(t *testing.T) {
 		}
 	})
 }
+
+func TestQueriesFinishInTimeBehindALongQueue(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		const queryCount, timeout, runTime = 200, 10 * time.Second, time.Second
+		var timelyCount atomic.Int64
+		var queries sync.WaitGroup
+		for range queryCount { // twice as many as can run
+			queries.Go(func() {
+				startTime, snapshot := time.Now(), c.NewSnapshot()
+				snapshot.Begin(Options{At: at, Timeout: timeout, IsQuery: true})
+				defer snapshot.End()
+				if snapshot.ReserveMemory(testRunMemoryBytes) == nil {
+					if time.Sleep(runTime); time.Since(startTime) < timeout {
+						timelyCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(runTime / 2)
+		}
+		queries.Wait()
+		require.GreaterOrEqual(t, timelyCount.Load(), int64(queryCount/2))
+	})
+}
+
+func TestAbandonedQueryStopsWaitingForMemory(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, c *Cache, at kv.Stamp) {
+		var isAbandoned atomic.Bool
+		exempt, waiter := c.NewSnapshot(), c.NewSnapshot()
+		for _, snapshot := range []*Snapshot{exempt, waiter} {
+			snapshot.Begin(Options{At: at, Timeout: time.Minute, IsQuery: true, IsAbandoned: &isAbandoned})
+			defer snapshot.End()
+		}
+		require.NoError(t, exempt.ReserveMemory(testRunMemoryBytes))
+		startTime := time.Now()
+		time.AfterFunc(time.Second, func() { isAbandoned.Store(true) })
+		require.Error(t, waiter.ReserveMemory(testRunMemoryBytes))
+		require.LessOrEqual(t, time.Since(startTime), time.Second+StallDelay)
+	})
+}

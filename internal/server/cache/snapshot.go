@@ -51,7 +51,7 @@ type Options struct {
 	// Load, if set, lets a query fail with ErrNeedsLoad at a miss.
 	Load *Load
 	// ShedsLoad is for the mutation of a client, which can repeat it. The run waits for memory for at most half of Timeout, so that
-	// its commit has the other half, and not at all behind maxOlderWaiterCount runs.
+	// its commit has the other half, and not at all behind maxOlderWaiterCount such runs.
 	ShedsLoad bool
 	// Blocker, if set, is told of each wait for storage.
 	Blocker Blocker
@@ -117,8 +117,9 @@ type runState struct {
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
 	spanCount                         int
-	writeBytes                        int // the sum of the calls of ReserveMemory
-	reservedBytes                     int // the estimate of its memory up to which the run may continue
+	writeBytes                        int           // the sum of the calls of ReserveMemory
+	reservedBytes                     int           // the estimate of its memory up to which the run may continue
+	memoryWaitTime                    time.Duration // the sum of the waits for runMemory
 	hasDiscardedFetched               bool
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // largeCommitBytes is the memory of one call of "writeLarge". Its rows share one value, so that the test does not allocate that much.
@@ -106,7 +105,7 @@ func TestTransactRetriesWhileStorageIsOverloaded(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLargeQueriesGetLargeMutationsRefused(t *testing.T) {
+func TestWaitingQueriesGetNoLargeMutationRefused(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		addLargeMutation(f)
 		var queries sync.WaitGroup
@@ -121,11 +120,33 @@ func TestKnownIssueLargeQueriesGetLargeMutationsRefused(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		_, violation := f.Execute(newRequest("writeLarge", "row"), testTimeout)
-		if violation != nil {
-			require.Equal(t, errorcode.Overloaded, toFailure(violation).Code)
+		_, err := f.Execute(newRequest("writeLarge", "row"), testTimeout)
+		require.NoError(t, err)
+	})
+}
+
+func TestLargeMutationTakesTurnsWithALongQueueOfQueries(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		addLargeMutation(f)
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		for range 64 { // the first nearly fill the memory, and each needs the exemption to end
+			queries.Go(func() {
+				snapshot := f.transactor.cache.NewSnapshot()
+				snapshot.Begin(cache.Options{At: f.store.GetNewestStamp(), Timeout: testTimeout, IsQuery: true})
+				defer snapshot.End()
+				_ = snapshot.ReserveMemory(largeCommitBytes / 2)
+				time.Sleep(time.Millisecond)
+				if snapshot.ReserveMemory(cache.DefaultRunMemoryBytes) == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
 		}
-		knownissue.ExpectFailure(t, violation)
+		time.Sleep(10 * time.Millisecond)
+		startTime := time.Now()
+		_, err := f.Execute(newRequest("writeLarge", "row"), testTimeout)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 200*time.Millisecond)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -25,6 +26,15 @@ func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subs
 		return q.members
 	}
 	return s.regroupMembers(q, claimNames, r.identity, r.stamp)
+}
+
+// refuseSingleQuery ends a call of Scheduler.Query, whose caller would otherwise wait for its timeout and not learn the cause.
+func (u *Subscription) refuseSingleQuery(failure *function.Error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if sink, isSingle := u.status.(*firstResultSink); isSingle && !u.isClosed.Load() {
+		sink.DeliverError(failure, true)
+	}
 }
 
 // failRefresh retries the query after a delay. Storage errors appear to subscribers as staleness.
@@ -53,6 +63,11 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 		}
 	} else {
 		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
+		if failure != nil && failure.Code == errorcode.Overloaded {
+			for _, u := range recipients {
+				u.refuseSingleQuery(failure)
+			}
+		}
 	}
 
 	q.mutex.Lock()

@@ -113,6 +113,15 @@ func TestRetryableErrorOfOneUserIsNotReportedAndBlocksNoOther(t *testing.T) {
 	}
 }
 
+func TestSingleQueryGetsItsRefusalAtOnce(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		refusal := function.NewError(errorcode.Overloaded, "no memory is free")
+		f.program["large"] = &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) { return function.Outcome{}, refusal }}
+		_, _, err := f.Query(Request{Function: "large", Arguments: []byte("{}")}, time.Minute)
+		require.Equal(t, refusal, err)
+	})
+}
+
 func TestRunContinuesWhileStorageAnswersAndItHasASubscriber(t *testing.T) {
 	const readDelay, readCount = readTimeout / 100, 500
 	runFixture(t, func(t *testing.T, f *fixture) {

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"strconv"
+	"time"
 
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -50,11 +52,19 @@ type callHead struct {
 }
 
 func (c *actionCall) addMemory(byteCount int) error {
-	err := c.host.AddMemory(c.ctx, byteCount)
-	if err == nil {
-		c.chargedBytes += byteCount
+	if err := c.host.AddMemory(c.ctx, byteCount); err != nil {
+		return err
 	}
-	return err
+	c.chargedBytes += byteCount
+	const maxUnreservedBytes, retryInterval = 256 << 10, 250 * time.Millisecond
+	for byteCount > 0 && c.chargedBytes > maxUnreservedBytes && !process.ReserveHeap(byteCount) {
+		select {
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case <-time.After(retryInterval):
+		}
+	}
+	return nil
 }
 
 func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {

@@ -149,6 +149,9 @@ func (i *instance) readString(v quickjs.Value, name string) (string, error) {
 	if v.Kind() != quickjs.KindString {
 		return "", function.NewUsageError("%s must be a string", name)
 	}
+	if length := i.vm.GetStringLength(v); length > table.MaxResultBytes { // a server may have no memory for its copy
+		return "", function.NewLimitError("%s has %d characters, which exceeds the limit of %d bytes", name, length, table.MaxResultBytes)
+	}
 	text, isWellFormed := i.vm.GetString(v)
 	if !isWellFormed {
 		return "", function.NewUsageError("%s is not valid Unicode: it has an unpaired surrogate", name)

@@ -24,8 +24,9 @@ var defaultLimits = quickjs.Limits{
 }
 
 // actionHeapBudget keeps waiting actions from using up the heaps of queries and mutations. It only bounds growth between two
-// waits, since package action limits the memory of the actions that wait.
-var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes}
+// waits, since package action limits the memory of the actions that wait. An action may have had effects, so it waits for memory
+// that is in use.
+var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes, WaitTime: 5 * time.Second}
 
 var heapBudgetSetting sync.Once
 
@@ -119,7 +120,7 @@ func (f *boundFunction) runInInstance(call *function.Call, state *actionRun) (fu
 	outcome, err := sandbox.runFunction(f, call, state)
 	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
-		err = function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using", f.name)
+		err = function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using, or more than the server's --memory leaves", f.name)
 	}
 	if errors.Is(err, quickjs.ErrTimeout) {
 		err = function.NewError(errorcode.FunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)

@@ -35,12 +35,12 @@ func (l *leader) prepareChangeRead(from, to kv.Timestamp) (prepared changeRead) 
 }
 
 // readAll is mvcc.ReadAll, and may run on any task.
-func (c changeRead) readAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange) (results []kv.ReadResult, err error) {
+func (c changeRead) readAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange, maxBytes int) (results []kv.ReadResult, err error) {
 	if c.recent != nil {
 		results = c.recent.ReadChanges(timestamp, ranges, maxRecentChangeBytes)
 	}
 	if len(results) == 0 {
-		results, err = mvcc.ReadAll(reader, timestamp, ranges, maxReadReplyBytes)
+		results, err = mvcc.ReadAll(reader, timestamp, ranges, maxBytes)
 	}
 	for index := range results {
 		results[index].MaxRequestMillis = c.maxRequestMillis

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,8 @@ type Environment struct {
 	OnSystemChange func(*wire.ClusterInfo)
 	// Fail stops the node.
 	Fail func(error)
+
+	readJobCount atomic.Int32 // of those that run
 }
 
 // Metrics are those that regions count.
@@ -96,6 +99,8 @@ type Tuning struct {
 	// CheckpointBytes of write-ahead log start a checkpoint earlier. That bounds the time of a restart, and the entries in memory, which
 	// stay there for two checkpoints.
 	CheckpointBytes int
+	// ReadReplyMemoryBytes is what the reads that run at one time divide among their replies.
+	ReadReplyMemoryBytes int
 	// SweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
 	SweepStepCount int
 	// MinRangeDeletionCount is the number of adjacent versions from which a sweep deletes their range. Each such deletion slows reads until a flush.
@@ -136,12 +141,15 @@ func (t *Tuning) FitToMemory(spareBytes int) {
 	// A node also follows about two transactions for each that it leads, and has up to four copies of each: as a message, in the
 	// Raft log, in a buffer of the write-ahead log and in a batch of the engine.
 	t.MaxTransactionMemoryBytes = spareBytes / 32
+	// A reply has three copies: as read, as packed and as a frame. The reads that started before others have larger shares.
+	t.ReadReplyMemoryBytes = spareBytes / 64
 	t.MaxHistoryBytes = min(defaultMaxHistoryBytes, spareBytes/16)
 	t.CheckpointBytes = min(defaultCheckpointBytes, spareBytes/32)
 }
 
 // WithDefaults replaces the zero values.
 func (t Tuning) WithDefaults() Tuning {
+	t.ReadReplyMemoryBytes = cmp.Or(t.ReadReplyMemoryBytes, 256<<20)
 	t.SweepStepCount = cmp.Or(t.SweepStepCount, 4096)
 	t.MinRangeDeletionCount = cmp.Or(t.MinRangeDeletionCount, 256)
 	t.WorkerCount = cmp.Or(t.WorkerCount, max(2, runtime.GOMAXPROCS(0)))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
@@ -19,8 +20,12 @@ const (
 	// readWaitTimeout ends a read's wait for a confirmation or a lock.
 	readWaitTimeout = time.Second
 	// maxReadCount bounds the reads that wait in one region, and those of it that wait for a worker.
-	maxReadCount      = 1 << 14
-	maxReadReplyBytes = 1 << 20
+	maxReadCount = 1 << 14
+	// A reply ends after the row that reaches a limit between these. See chooseReplyBytes.
+	minReadReplyBytes, maxReadReplyBytes = 64 << 10, 1 << 20
+	// maxQueuedReplyBytes is the largest reply that its job leaves in the outbox. One task sends those, and the jobs of all
+	// workers would produce larger replies faster than that.
+	maxQueuedReplyBytes = 64 << 10
 	// maxChangesBytes bounds the commits in one reply.
 	maxChangesBytes = 8 << 20
 )
@@ -207,7 +212,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	l.table.Metrics.ReadCount.Inc()
 	changes := l.prepareChangeRead(oldestTimestamp, timestamp)
 	l.startReadJob(read, func(reader engine.Reader) (*wire.Message, error) {
-		results, err := changes.readAll(reader, timestamp, ranges)
+		results, err := changes.readAll(reader, timestamp, ranges, l.table.chooseReplyBytes())
 		return &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, locks)}}, err
 	})
 }
@@ -223,19 +228,29 @@ func (l *leader) startReadJob(read *pendingRead, readAnswer func(engine.Reader) 
 	read.isDone = true
 	pool, route := l.chooseReadQueue(read.isBackground, &l.readFlow)
 	pool.AddTo(route, batch.JobFunc(func(*batch.Worker) {
+		t.readJobCount.Add(1)
+		defer t.readJobCount.Add(-1)
 		answer, err := readAnswer(reader)
 		switch l.activeReads.remove(read.to); {
 		case err != nil:
 			t.Fail(err)
 		case l.dataVersion.Load() != dataVersion:
 			t.Reply(read.to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
-		case read.isBackground:
+		case read.isBackground || answer.SizeVT() > maxQueuedReplyBytes:
 			answer.RequestId = read.to.RequestID
 			t.SendNow(read.to.Address, answer)
 		default:
 			t.Reply(read.to, answer)
 		}
 	}))
+}
+
+// chooseReplyBytes divides Tuning.ReadReplyMemoryBytes among the read jobs that run. The sender of a read asks for the rest.
+func (e *Environment) chooseReplyBytes() int {
+	if process.IsMemoryFull() {
+		return minReadReplyBytes
+	}
+	return min(max(e.Tuning.ReadReplyMemoryBytes/int(e.readJobCount.Load()), minReadReplyBytes), maxReadReplyBytes)
 }
 
 func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult, locks []ignoredLock) *wire.ReadReply {

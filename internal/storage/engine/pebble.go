@@ -89,6 +89,8 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 		return err
 	}
 	e.closers = append(e.closers, e.inventory.close)
+	blocks := newBlockCache(e.options.CacheSize)
+	e.options.Cache, e.closers = blocks.cache, append(e.closers, blocks.close)
 	if e.db, err = pebble.Open(directory, e.options); err != nil {
 		return err
 	}

@@ -149,7 +149,7 @@ func TestMemoryBudget(t *testing.T) {
 		isDone    atomic.Bool
 		scanCount atomic.Int64
 	)
-	for workerIndex := range 16 {
+	for workerIndex := range 32 {
 		connection := c.connect()
 		load.Go(func() (err error) {
 			for err == nil && !isDone.Load() {

@@ -1,13 +1,9 @@
 package cli
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestDefaultPartsLeaveAQuarterOfTheMemoryBudget(t *testing.T) {
@@ -19,19 +15,6 @@ func TestDefaultPartsLeaveAQuarterOfTheMemoryBudget(t *testing.T) {
 			require.LessOrEqual(t, flags.cache+flags.clients+2*flags.runs, total/4*3)
 		}
 	}
-}
-
-// The sum omits the exempt run, and the minimum of the TypeScript heaps. TestMemoryBudget measures the peaks of real processes.
-func TestKnownIssuePartsOfAServerExceedASmallMemoryBudget(t *testing.T) {
-	flags := memoryFlags{total: 1 << 30, cache: 1 << 28}
-	require.NoError(t, flags.resolveForServer())
-	uploadsAndHeaders, heaps, actions := flags.clients/4, flags.runs*3/2, flags.runs
-	exemptCommit := byteSize(kv.EstimateCommitMemory(kv.MaxTransactionBytes, 1))
-	var violation error
-	if sum := flags.cache + flags.clients + uploadsAndHeaders + flags.runs + exemptCommit + heaps + actions; sum > flags.total {
-		violation = fmt.Errorf("the parts may hold %v, and --memory is %v", &sum, &flags.total)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestDefaultCacheOfAServerFollowsTheBudget(t *testing.T) {

@@ -17,11 +17,12 @@ type arena []byte
 // arenaHeader is a bump allocator with one free list per size class. The engine carves small
 // objects out of 4 KiB blocks by itself, so most requests are for those.
 type arenaHeader struct {
-	vm           *VM
-	functions    engine.TJSMallocFunctions
-	grantedBytes int // usedBytes may grow to this without VM.extendHeap
-	usedBytes    int
-	freeLists    [sizeClassCount]uintptr
+	vm            *VM
+	functions     engine.TJSMallocFunctions
+	grantedBytes  int // usedBytes may grow to this without VM.extendHeap
+	budgetedBytes int // usedBytes may grow to this without drawing on the MemoryBudget
+	usedBytes     int
+	freeLists     [sizeClassCount]uintptr
 }
 
 const (

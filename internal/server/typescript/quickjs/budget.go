@@ -1,6 +1,11 @@
 package quickjs
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/base/process"
+)
 
 // MemoryBudget bounds the memory of many concurrent runs, each of which is within its own limit.
 // A run with a small heap draws only on SmallLimitBytes, and so is not harmed by large ones.
@@ -8,12 +13,24 @@ type MemoryBudget struct {
 	// LimitBytes bounds the growth of heaps beyond freeGrowthBytes.
 	LimitBytes int64
 	// SmallLimitBytes, unless it is 0, bounds the remaining memory of the runs in progress.
-	SmallLimitBytes           int64
+	SmallLimitBytes int64
+	// WaitTime is how long a run waits for memory that LimitBytes or the process refuses. Runs that wait keep their heaps,
+	// so one of them may then exceed LimitBytes.
+	WaitTime                  time.Duration
 	usedBytes, smallUsedBytes atomic.Int64
+	preferred                 atomic.Pointer[resources] // of the run that waits where the others end; see awaitMemory
 }
 
-// smallChargeStepBytes spares most waits of a run a charge of their own.
-const smallChargeStepBytes = 64 << 10
+const (
+	// smallChargeStepBytes spares most waits of a run a charge of their own.
+	smallChargeStepBytes = 64 << 10
+	// reservationStepBytes is how much of its arena a VM reserves from the process beyond its need.
+	reservationStepBytes = 64 << 10
+	// maxUnreservedCopyBytes is the longest text that a VM copies to the Go heap without a reservation.
+	maxUnreservedCopyBytes = 256 << 10
+	// guaranteedSmallDivisor sets the part of SmallLimitBytes that small heaps get even from a process without free memory.
+	guaranteedSmallDivisor = 8
+)
 
 // chargeSmallHeap reports false if the budget has no room for the VM. It is called when a run starts and before each of its
 // waits. The runs that compute meanwhile are few, and each grows by at most freeGrowthBytes.
@@ -27,14 +44,24 @@ func (vm *VM) chargeSmallHeap() bool {
 	return vm.budget.smallUsedBytes.Add(int64(addedBytes)) <= vm.budget.SmallLimitBytes
 }
 
-func (vm *VM) refundSmallHeap() {
+// finishRun ends the charges that do not last until Close.
+func (vm *VM) finishRun() {
+	if vm.budget.preferred.Load() == vm.resources {
+		vm.budget.preferred.Store(nil)
+	}
 	vm.budget.smallUsedBytes.Add(-int64(vm.smallChargeBytes))
 	vm.smallChargeBytes = 0
 }
 
 func (vm *VM) grantFreeGrowth() {
 	header := vm.arena.getHeader()
-	header.grantedBytes = min(len(vm.arena), header.usedBytes+freeGrowthBytes)
+	header.budgetedBytes = min(len(vm.arena), header.usedBytes+freeGrowthBytes)
+	vm.updateGrant()
+}
+
+func (vm *VM) updateGrant() {
+	header := vm.arena.getHeader()
+	header.grantedBytes = min(header.budgetedBytes, vm.reservedBytes)
 }
 
 // extendHeap lets the heap grow to at least endBytes, or ends the run.
@@ -43,14 +70,61 @@ func (vm *VM) extendHeap(endBytes int) {
 		panic(abort{ErrOutOfMemory})
 	}
 	header := vm.arena.getHeader()
-	stepBytes := min(len(vm.arena), endBytes+freeGrowthBytes) - header.grantedBytes
-	vm.borrowedBytes += stepBytes
-	if vm.budget.usedBytes.Add(int64(stepBytes)) > vm.budget.LimitBytes {
-		vm.isBroken = true
-		vm.repayBudget()
-		panic(abort{ErrBudgetExhausted})
+	if endBytes > header.budgetedBytes {
+		stepBytes := min(len(vm.arena), endBytes+freeGrowthBytes) - header.budgetedBytes
+		vm.borrowedBytes += stepBytes
+		if vm.budget.usedBytes.Add(int64(stepBytes)); int64(vm.borrowedBytes) > vm.budget.LimitBytes {
+			vm.abortForBudget()
+		}
+		vm.awaitMemory(func() bool {
+			return vm.budget.usedBytes.Load() <= vm.budget.LimitBytes || vm.budget.WaitTime > 0 && vm.budget.preferred.Load() == vm.resources
+		})
+		header.budgetedBytes += stepBytes
 	}
-	header.grantedBytes += stepBytes
+	if endBytes > vm.reservedBytes {
+		vm.reserveArena(min(len(vm.arena), endBytes+reservationStepBytes))
+	}
+	vm.updateGrant()
+}
+
+// reserveArena raises reservedBytes to endBytes, or ends the run.
+func (vm *VM) reserveArena(endBytes int) {
+	pages, isSmall := vm.arena[max(vm.reservedBytes, vm.arena.getHeader().usedBytes):endBytes], vm.borrowedBytes == 0
+	vm.awaitMemory(func() bool {
+		return process.AllocatePages(pages, isSmall) || isSmall && vm.budget.smallUsedBytes.Load() <= vm.budget.SmallLimitBytes/guaranteedSmallDivisor
+	})
+	vm.reservedBytes = endBytes
+}
+
+// allocateCopy calls allocate, which takes byteCount of the Go heap, or ends the run if the process has no room for that.
+func (vm *VM) allocateCopy(byteCount int, allocate func()) {
+	if byteCount <= maxUnreservedCopyBytes {
+		allocate()
+		return
+	}
+	vm.awaitMemory(func() bool { return process.AllocateHeap(byteCount, allocate) })
+}
+
+// awaitMemory ends the run unless tryAllocate succeeds within MemoryBudget.WaitTime, which is not run time. Runs that all end at a refusal
+// would displace each other without end, so the first of them waits longer, while the others end.
+func (vm *VM) awaitMemory(tryAllocate func() bool) {
+	const preferredWaitTime, retryInterval = time.Second, 5 * time.Millisecond
+	defer vm.watchdog.isWaiting.Store(vm.watchdog.isWaiting.Swap(true))
+	for startTime := time.Now(); !tryAllocate(); time.Sleep(retryInterval) {
+		waitTime := vm.budget.WaitTime
+		if vm.budget.preferred.CompareAndSwap(nil, vm.resources) || vm.budget.preferred.Load() == vm.resources {
+			waitTime += preferredWaitTime
+		}
+		if time.Since(startTime) >= waitTime {
+			vm.abortForBudget()
+		}
+	}
+}
+
+func (vm *VM) abortForBudget() {
+	vm.isBroken = true
+	vm.repayBudget()
+	panic(abort{ErrBudgetExhausted})
 }
 
 func (r *resources) repayBudget() {

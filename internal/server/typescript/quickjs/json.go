@@ -16,6 +16,9 @@ import (
 // maxPlainDepth bounds the recursion of AppendPlainJSON, and so ends it on a cycle.
 const maxPlainDepth = 64
 
+// minLargeBufferBytes is the length from which AppendPlainJSON grows its buffer itself.
+const minLargeBufferBytes = 64 << 10
+
 // ParseJSON is JSON.parse.
 func (vm *VM) ParseJSON(text string) (Value, error) {
 	if parsed, isSimple := vm.parseStrings(text); isSimple {
@@ -87,6 +90,37 @@ type plainEncoder struct {
 	maxBytes int
 }
 
+// reserveGrowth gives a large buffer room for addedBytes and for the next value, so that append does not copy it.
+func (e *plainEncoder) reserveGrowth(addedBytes int) {
+	if length := len(e.buffer) + addedBytes; length >= minLargeBufferBytes && cap(e.buffer)-length < length/16 {
+		e.growBuffer(length)
+	}
+}
+
+// growBuffer doubles buffer, up to what maxBytes needs, or ends the run if the process has no room for that.
+func (e *plainEncoder) growBuffer(minLength int) {
+	capacity := max(minLength+minLength/8, min(2*len(e.buffer), e.maxBytes))
+	e.vm.allocateCopy(capacity, func() { e.buffer = append(make([]byte, 0, capacity), e.buffer...) })
+}
+
+// reserveText returns as much of a long text as takes buffer beyond maxBytes, and reserves the memory of its JSON.
+func (e *plainEncoder) reserveText(text string) string {
+	const controlEscapeBytes = len(`\u0000`)
+	length, encodedBytes := 0, 0
+	for ; length < len(text) && len(e.buffer)+encodedBytes <= e.maxBytes; length++ {
+		switch text[length] {
+		case '"', '\\', '\b', '\f', '\n', '\r', '\t':
+			encodedBytes += 2
+		default:
+			if encodedBytes++; text[length] < ' ' {
+				encodedBytes += controlEscapeBytes - 1
+			}
+		}
+	}
+	e.reserveGrowth(encodedBytes)
+	return text[:length]
+}
+
 // objectLayout lists the properties that JSON has for the plain objects of one shape.
 type objectLayout struct {
 	shape   uintptr
@@ -100,6 +134,7 @@ type layoutMember struct {
 }
 
 func (e *plainEncoder) appendValue(v Value, depth int) bool {
+	e.reserveGrowth(0)
 	switch v.tag {
 	case engine.EJS_TAG_STRING, engine.EJS_TAG_STRING_ROPE:
 		return e.appendString(v) && len(e.buffer) <= e.maxBytes
@@ -142,7 +177,6 @@ func (e *plainEncoder) appendArray(array Value, depth int) bool {
 	}
 	e.buffer = append(e.buffer, '[')
 	for index, element := range elements {
-		e.buffer = value.GrowLargeBuffer(e.buffer)
 		if index > 0 {
 			e.buffer = append(e.buffer, ',')
 		}
@@ -216,11 +250,16 @@ func (e *plainEncoder) appendString(v Value) bool {
 	if v.tag == engine.EJS_TAG_STRING {
 		narrow, wide := getCodeUnits(v.getAddress())
 		if wide == nil && value.IsPlain(unsafe.String(unsafe.SliceData(narrow), len(narrow))) {
+			narrow = narrow[:min(len(narrow), e.maxBytes)] // the quotes exceed the limit
+			e.reserveGrowth(len(narrow))
 			e.buffer = append(append(append(e.buffer, '"'), narrow...), '"')
 			return true
 		}
 	}
 	text, isWellFormed := e.vm.viewString(v)
+	if len(text) > maxUnreservedCopyBytes {
+		text = e.reserveText(text)
+	}
 	e.buffer = value.AppendString(e.buffer, text)
 	return isWellFormed
 }

@@ -132,6 +132,23 @@ func TestSerializationStopsAtTheLimit(t *testing.T) {
 	}))
 }
 
+func TestLongStringIsCopiedOnlyUpToTheLimit(t *testing.T) {
+	const maxBytes = 1 << 20
+	s := newSerializer(t)
+	for _, character := range []string{`x`, `\u0001`, `\n`, `\u20ac`} {
+		require.NoError(t, s.vm.Run(func() error {
+			list, err := s.vm.Call(s.evaluate, compileInRun(t, s.vm, `export default ["`+character+`".repeat(1024).repeat(4096)]`))
+			require.NoError(t, err)
+			elements, _ := list.GetElements()
+			text, isPlain := s.vm.AppendPlainJSON(nil, elements[0], maxBytes)
+			assert.True(t, isPlain)
+			assert.Greater(t, len(text), maxBytes)
+			assert.Less(t, cap(text), maxBytes*5/4)
+			return nil
+		}))
+	}
+}
+
 func FuzzParseJSON(f *testing.F) {
 	for _, seed := range []string{`"a"`, `["a","","b"]`, `["a",]`, `["a"`, `"a","b"`, `["a"]]`, `[]`, `["a\"b"]`, `["é"]`, "\"\t\"", `["a"x"b"]`, `"`, ``} {
 		f.Add(seed)

@@ -53,14 +53,16 @@ func (vm *VM) NewArrayBuffer(content string) (Value, error) {
 }
 
 // CopyArrayBuffer returns the content of v, or an *Exception if v is not an ArrayBuffer.
-func (vm *VM) CopyArrayBuffer(v Value) ([]byte, error) {
+func (vm *VM) CopyArrayBuffer(v Value) (content []byte, _ error) {
 	size := vm.tls.Alloc(8)
 	defer vm.tls.Free(8)
 	address := engine.XJS_GetArrayBuffer(vm.tls, vm.context, size, v.toEngine())
 	if address == 0 {
 		return nil, vm.takeException()
 	}
-	return slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), nil
+	byteCount := int(*at[engine.Tsize_t](size))
+	vm.allocateCopy(byteCount, func() { content = slices.Clone(getBytes(address, byteCount)) })
+	return content, nil
 }
 
 // pushValues copies values to the engine's stack, until popValues. That must be deferred, because a

@@ -164,7 +164,8 @@ func (vm *VM) GetString(v Value) (text string, isWellFormed bool) {
 	text, isWellFormed = vm.viewString(v)
 	if vm.textChunk.Cap()-vm.textChunk.Len() < len(text) {
 		if len(text) > chunkBytes/8 {
-			return strings.Clone(text), isWellFormed
+			vm.allocateCopy(len(text), func() { text = strings.Clone(text) })
+			return text, isWellFormed
 		}
 		vm.textChunk.Reset()
 		vm.textChunk.Grow(chunkBytes)
@@ -173,13 +174,20 @@ func (vm *VM) GetString(v Value) (text string, isWellFormed bool) {
 	return vm.textChunk.String()[vm.textChunk.Len()-len(text):], isWellFormed
 }
 
+// GetStringLength returns the number of UTF-16 code units of the string v, without copying it to the Go heap.
+func (vm *VM) GetStringLength(v Value) int {
+	narrow, wide := getCodeUnits(vm.flattenString(v))
+	return len(narrow) + len(wide)
+}
+
 // viewString is GetString, but the text may alias the arena and must not leave this package.
 func (vm *VM) viewString(v Value) (text string, isWellFormed bool) {
 	narrow, wide := getCodeUnits(vm.flattenString(v))
 	if wide == nil && isASCII(narrow) {
 		return unsafe.String(unsafe.SliceData(narrow), len(narrow)), true
 	}
-	return decodeCodeUnits(narrow, wide)
+	vm.allocateCopy(2*len(narrow)+3*len(wide), func() { text, isWellFormed = decodeCodeUnits(narrow, wide) })
+	return text, isWellFormed
 }
 
 // flattenString returns the address of a flat string with the content of v.

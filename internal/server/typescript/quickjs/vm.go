@@ -62,6 +62,8 @@ type VM struct {
 	isSnapshotDropped bool
 	// touchedBytes is the longest prefix of the arena that an earlier run has used.
 	touchedBytes int
+	// reservedBytes is the prefix of the arena that the process has made room for.
+	reservedBytes int
 	// smallChargeBytes is what the run in progress has drawn on MemoryBudget.SmallLimitBytes.
 	smallChargeBytes int
 
@@ -192,11 +194,12 @@ func (vm *VM) Run(body func() error) (err error) {
 		panic("quickjs: Run on a VM that is not reusable")
 	}
 	vm.touchedBytes = max(vm.touchedBytes, vm.arena.getHeader().usedBytes)
-	defer vm.refundSmallHeap()
+	defer vm.finishRun()
 	if !vm.chargeSmallHeap() {
 		return ErrBudgetExhausted
 	}
 	copy(vm.arena, vm.snapshot)
+	vm.updateGrant()
 	vm.rejections = vm.rejections[:0]
 	vm.reset()
 	vm.copyGroups.reset()

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -192,6 +193,57 @@ func TestLargeHeapsShareABudget(t *testing.T) {
 	}
 	holder.Close()
 	assert.Zero(t, limits.Budget.usedBytes.Load())
+}
+
+func TestFirstRunWithoutMemoryWaitsWhileTheOthersEnd(t *testing.T) {
+	for waitTime, expectedSecond := range map[time.Duration]error{0: ErrBudgetExhausted, time.Second: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			limits := testLimits
+			limits.Budget = &MemoryBudget{LimitBytes: 40 << 20, WaitTime: waitTime}
+			allocate := func(sizeBytes int) (*VM, error) {
+				vm, function := loadFunction(t, limits, fmt.Sprintf(`export default () => void new ArrayBuffer(%d)`, sizeBytes))
+				_, err := callToString(vm, function, nil)
+				return vm, err
+			}
+			holder, err := allocate(30 << 20)
+			require.NoError(t, err)
+			var runs sync.WaitGroup
+			for _, expected := range []error{nil, expectedSecond} {
+				runs.Go(func() {
+					vm, err := allocate(10 << 20)
+					vm.Close()
+					assert.Equal(t, expected, err)
+				})
+				time.Sleep(100 * time.Millisecond)
+			}
+			holder.Close()
+			runs.Wait()
+			assert.Nil(t, limits.Budget.preferred.Load())
+			assert.Zero(t, limits.Budget.usedBytes.Load())
+		})
+	}
+}
+
+func TestRunsThatWaitForMemoryEndOneAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := testLimits
+		limits.Budget = &MemoryBudget{LimitBytes: 40 << 20, WaitTime: time.Second}
+		var runs sync.WaitGroup
+		for range 3 {
+			runs.Go(func() {
+				vm, function := loadFunction(t, limits, `const kept = []; export default () => kept.push(new ArrayBuffer(12 << 20))`)
+				defer vm.Close()
+				assert.NoError(t, vm.Run(func() (err error) {
+					for range 2 { // the first buffers fill the budget
+						_, err = vm.Call(function, Undefined)
+						time.Sleep(10 * time.Millisecond)
+					}
+					return err
+				}))
+			})
+		}
+		runs.Wait()
+	})
 }
 
 func TestSmallHeapsOfWaitingRunsShareABudget(t *testing.T) {

@@ -1,0 +1,51 @@
+# A guard that measures the whole process
+
+## Problem
+
+Each part of a server had a limit, and at `--memory 1GiB` those added up to about 2 GiB. Only the collector held the budget, and it frees only garbage.
+`TestMemoryBudget` failed on many cores, and [nobody had profiled it](memory-of-writes.md#measurements).
+
+It passed on four cores (954 MiB), and failed at once on the same cores with `GOMAXPROCS=32`: the pools then have as many workers as on a large machine. Samples and heap profiles of that run:
+
+| Process | Peak MiB | What held the memory |
+|---|---|---|
+| Server | 1,125 | The heap was at the collector's limit when 16 actions each mapped a string of 12 MiB and copied it. The limit follows mapped memory only every 100 ms, and a lower limit frees nothing by itself |
+| Storage | 1,489 | 424 MiB of replies to reads, which 64 workers had left in the outbox for one task to send. A reader repeats a read after 200 ms, and each repetition made another reply |
+| Storage, once the workers sent those | 1,075 | Up to 176 MiB in the queue of one connection, whose limit is 64 MiB: it was one buffer that `append` copied. Three copies of a reply of 1 MiB in each worker |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Limits whose sum fits | Not built. One run may have a heap of 512 MiB, and clients need 256 MiB to read the largest message. The limits of one run would depend on the server |
+| One ledger that all parts charge | Not built. Their charges are estimates of up to five times the truth, and miss idle VMs, copies out of a VM and whatever a Go function allocates |
+| **Measure, and reserve against the measurement** | Chosen. The parts keep their limits, which divide memory fairly; the guard bounds the sum |
+
+## Design
+
+The *held* bytes are the resident bytes without garbage and free pages. The thresholds derive from the collector's margin, a tenth of the budget and at least 160 MiB:
+
+| Held bytes above | At 1 GiB | What happens |
+|---|---|---|
+| The budget less two margins | 704 MiB | The row cache or the block cache shrinks, down to an eighth, and grows again later |
+| Less one and a half | 784 MiB | A reservation waits for two collections, at most 3 s, and is then refused. Requests above 256 KiB are refused. Storage sends replies of 64 KiB, and drops large frames behind a backlog |
+| Less one, the collector's limit | 864 MiB | Small TypeScript heaps are refused too, beyond an eighth of their part |
+
+A reservation subtracts from an atomic allowance that each measurement renews, so it needs no release, and takes no lock far from the budget.
+A TypeScript heap, a large copy out of it, the rows of a run and the body of a `fetch` reserve. An allocation that becomes resident at once also lowers the collector's limit
+first, and has the free pages returned if they are in its way.
+
+Storage needs no reservations. A worker sends a reply above 64 KiB itself, the reads that run divide a 64th of the budget without the cache among their replies, and the backlog of a connection is a list of buffers.
+
+## Failed attempts
+
+- **Checking only the held bytes for the Go heap.** 32 results of 60 MiB reached 1,084 MiB. Garbage was still resident, and the runtime neither assists nor returns pages while its CPU limiter is on. Such allocations now count against the resident bytes, until they are made.
+- **Refusing every run at the limit.** Of 32 queries with heaps of 400 MiB, none finished within 10 s, since each retry displaced the others. The first run that is refused now waits for a second while the others end, and 7 finished.
+- **Relying on the smaller block cache in storage.** Its blocks are small, so up to 140 MiB of what it gave up stayed in partly used spans, which a large buffer cannot use.
+
+## Cost
+
+- A function that needs more than the budget leaves gets `overloaded` each time, where it took the process beyond `--memory`.
+- An action whose heap cannot grow waits 5 s, and then fails; it failed at once. One action at a time may exceed the part of their heaps, or all would wait for each other.
+- A process that is above 80% of its budget has a smaller cache. The cost in throughput was not measured.
+- What a Go function allocates is measured, so that other work yields to it, but it cannot be refused.
