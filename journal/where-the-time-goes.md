@@ -191,6 +191,6 @@ Other runs, at 135b38f5 with one setting changed: CUBIC instead of BBR, 95 / 385
 | The oracle's failure | The slowest servers have no spare CPU for the backlog of 0.6 s without timestamps | `MassResumeMissesItsDeadline` has the same shortage |
 | Behind HAProxy | Departures take up to 1.6 s after a pause and 2.5 s after an isolation, and the resumes then share the cores with the proxy | `MassResumeMissesItsDeadline` |
 | One slow server | It moves its clients gradually, with the CPU or bandwidth that it lacks | `ServerOnASlowLinkMovesItsClientsSlowly` |
-| Bystanders of a hot write | Their p99 is 159 ms or more without the herd, for the reasons above | None |
+| Bystanders of a hot write | Their p99 is 159 ms or more without the herd, for the reasons above | `PatchesOfAHerdCopyWholeResults` |
 
 A server would gain most from fewer sleeps of its threads, since each wake-up waits in that kernel. The mutex of the storage client is the largest cause of them in a failover.
