@@ -261,8 +261,14 @@ func (s *Server) Run(lifetime context.Context) error {
 		tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	}
 	tasks.Go(func() error { s.folder.Run(ctx); return nil })
-	tasks.Go(func() error { s.sweeper.Run(ctx, action.ExpiredResults, fullAllowances); return nil })
+	tasks.Go(func() error {
+		s.sweeper.Run(ctx, action.ExpiredResults, action.AbandonedCalls, action.AbandonedReplies, fullAllowances)
+		return nil
+	})
 	go s.variables.MaintainRedaction(ctx) // a read during an outage must not delay the exit
+	if s.config.GoApp != nil {
+		go s.actions.ServeForwardedCalls(ctx) // likewise
+	}
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
 	tasks.Go(func() error { s.member.Run(ctx, s.gateway.DescribeServer); return nil })

@@ -40,20 +40,19 @@ type runTree struct {
 // runHost implements function.ActionHost.
 type runHost struct {
 	*Runner
-	*Reservation
-	ctx         context.Context
-	request     Request
-	tree        *runTree
-	hasComputed bool // only the goroutine of the run uses it
+	*Reservation // nil for a call that another server has forwarded
+	ctx          context.Context
+	request      Request
+	tree         *runTree
+	hasComputed  bool // only the goroutine of the run uses it
 }
 
 // retryCall repeats attempt while its error is retryable, and returns the error of the last attempt, or nil. attempt needs the
-// function called name, unless that is empty. If this server lacks that function, no retry can succeed, and a job moves to another server.
-func (h *runHost) retryCall(name string, attempt func() error) (lastFailure *function.Error) {
+// function called name, unless that is empty. If this server lacks that function, no retry can succeed.
+func (h *runHost) retryCall(name string, attempt func() error) (lastFailure *function.Error, lacksFunction bool) {
 	if err := context.Cause(h.ctx); err != nil {
-		return function.ToError(err)
+		return function.ToError(err), false
 	}
-	lacksFunction := false
 	policy := retry.Policy{Timeout: callRetryTimeout, IsTransient: func(error) bool {
 		lacksFunction = lastFailure.Code.IsRetryable() && h.Catalog.LacksFunction(h.Store.GetNewestStamp(), name)
 		return lastFailure.Code.IsRetryable() && !lacksFunction
@@ -66,57 +65,92 @@ func (h *runHost) retryCall(name string, attempt func() error) (lastFailure *fun
 		}
 		return err
 	})
-	if lacksFunction && h.request.JobID != "" {
-		h.tree.cancel(errReplaced)
-	}
-	return lastFailure
+	return lastFailure, lacksFunction
 }
 
-// call makes attempts until one has a value or a thrown error.
-func (h *runHost) call(name string, arguments []byte, attempt func(arguments []byte) ([]byte, *function.Error, error)) (value []byte, err error) {
+// makeCall makes attempts until one has a value or a thrown error. If this server lacks the function, a job moves to another
+// server, and any other action passes the call to one.
+func (h *runHost) makeCall(call *hostCall) (value []byte, err error) {
 	if err := context.Cause(h.ctx); err != nil {
 		return nil, function.ToError(err)
 	}
-	if len(arguments) > protocol.MaxRequestBytes {
-		return nil, function.NewLimitError("the args of %.200q have %d bytes; the limit is %d", name, len(arguments), protocol.MaxRequestBytes)
+	if call.Operation != operationSchedule && len(call.Arguments) > protocol.MaxRequestBytes {
+		return nil, function.NewLimitError("the args of %.200q have %d bytes; the limit is %d", call.Name, len(call.Arguments), protocol.MaxRequestBytes)
 	}
-	if len(arguments) == 0 {
-		arguments = []byte("{}")
+	if call.Operation != operationSchedule && len(call.Arguments) == 0 {
+		call.Arguments = []byte("{}")
 	}
+	attempt := h.prepareAttempt(call)
 	var thrown *function.Error
-	lastFailure := h.retryCall(name, func() (err error) {
-		value, thrown, err = attempt(arguments)
+	failure, lacksFunction := h.retryCall(call.Name, func() (err error) {
+		value, thrown, err = attempt()
 		return err
 	})
-	if lastFailure != nil && lastFailure.Code == errorcode.InvalidArguments { // the message may quote a value that the caller must not see
-		return nil, &function.Error{Code: errorcode.FunctionError, Message: "the action passed invalid args to " + name, Detail: lastFailure.Message}
+	switch {
+	case !lacksFunction:
+	case h.request.JobID != "":
+		h.tree.cancel(errReplaced)
+	case call.Operation != operationSchedule || !call.IsInDoubt: // only this server can repeat that transaction
+		reply, forwardingFailure := h.forwardCall(call)
+		if failure = cmp.Or(forwardingFailure, failure); reply != nil {
+			value, thrown, failure = reply.Value, reply.Error, nil
+		}
 	}
-	if lastFailure != nil {
-		return nil, &function.Error{Code: errorcode.FunctionError, Message: "cannot run " + name + ": " + lastFailure.Message, Detail: lastFailure.Detail}
+	switch {
+	case failure == nil && thrown == nil:
+		return value, nil
+	case failure == nil || call.Operation == operationSchedule:
+		return nil, cmp.Or(failure, thrown)
+	case failure.Code == errorcode.InvalidArguments: // the message may quote a value that the caller must not see
+		return nil, &function.Error{Code: errorcode.FunctionError, Message: "the action passed invalid args to " + call.Name, Detail: failure.Message}
 	}
-	if thrown != nil {
-		return nil, thrown
+	return nil, &function.Error{Code: errorcode.FunctionError, Message: "cannot run " + call.Name + ": " + failure.Message, Detail: failure.Detail}
+}
+
+// attemptFunc makes one attempt of a hostCall.
+type attemptFunc func() (value []byte, thrown *function.Error, _ error)
+
+func (h *runHost) prepareAttempt(call *hostCall) attemptFunc {
+	switch call.Operation {
+	case operationQuery:
+		return func() ([]byte, *function.Error, error) { return h.attemptQuery(call) }
+	case operationMutation:
+		return h.prepareMutation(call)
+	case operationAction:
+		return func() ([]byte, *function.Error, error) { return h.attemptAction(call) }
+	case operationSchedule:
+		return h.prepareSchedule(call)
 	}
-	return value, nil
+	return func() ([]byte, *function.Error, error) {
+		return nil, nil, function.NewUsageError("this release does not know the operation %q", call.Operation)
+	}
 }
 
 func (h *runHost) RunQuery(name string, arguments []byte) ([]byte, error) {
-	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
-		result, _, err := h.Scheduler.Query(scheduler.Request{
-			Function: name, Arguments: arguments, Identity: h.request.Principal.Identity, IsAdmin: true, Flow: h.request.Flow,
-		}, storageTimeout)
-		if err != nil {
-			return nil, nil, err
-		}
-		return result.Value, result.Thrown, nil
-	})
+	return h.makeCall(&hostCall{Operation: operationQuery, Name: name, Arguments: arguments})
+}
+
+func (h *runHost) attemptQuery(call *hostCall) ([]byte, *function.Error, error) {
+	result, _, err := h.Scheduler.Query(scheduler.Request{
+		Function: call.Name, Arguments: call.Arguments, Identity: h.request.Principal.Identity, IsAdmin: true, Flow: h.request.Flow,
+	}, storageTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return result.Value, result.Thrown, nil
 }
 
 func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey string) ([]byte, error) {
+	return h.makeCall(&hostCall{
+		Operation: operationMutation, Name: name, Arguments: arguments, MutationID: uuid.MustParse(protocol.NewRequestID()), IdempotencyKey: []byte(idempotencyKey),
+	})
+}
+
+func (h *runHost) prepareMutation(call *hostCall) attemptFunc {
 	request := mutation.Request{
-		Function: name, Identity: h.request.Principal.Identity, IsAdmin: true, ID: uuid.MustParse(protocol.NewRequestID()), Flow: h.request.Flow,
+		Function: call.Name, Arguments: call.Arguments, Identity: h.request.Principal.Identity, IsAdmin: true, ID: call.MutationID, Flow: h.request.Flow,
 	}
-	keyed := h.newKeyedCall(name, arguments, idempotencyKey)
+	keyed := h.newKeyedCall(call.Name, call.Arguments, string(call.IdempotencyKey))
 	var originals thrownErrors
 	request.Run = func(callee function.Function, call *function.Call, at kv.Stamp) (outcome function.Outcome, err error) {
 		call.Origin.RequestID = h.request.logID
@@ -128,47 +162,67 @@ func (h *runHost) RunMutation(name string, arguments []byte, idempotencyKey stri
 		originals.addError(outcome.Thrown)
 		return outcome, err
 	}
-	isInDoubt := false
-	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
-		request.Arguments = arguments
+	return func() ([]byte, *function.Error, error) {
 		reply, err := h.Executor.Execute(request, storageTimeout)
 		if err != nil && function.ToError(err).Code.IsRetryable() {
-			isInDoubt = isInDoubt || function.ToError(err).Code == errorcode.OutcomeUnknown
-			if isInDoubt { // a later attempt can only say that it did not commit itself
+			call.IsInDoubt = call.IsInDoubt || function.ToError(err).Code == errorcode.OutcomeUnknown
+			if call.IsInDoubt { // a later attempt can only say that it did not commit itself
 				err = function.NewError(errorcode.OutcomeUnknown, "the mutation may have committed")
 			}
 		}
-		h.thrownLog.Write(h.Logger, name, reply.Thrown, "request_id", h.request.logID)
+		h.thrownLog.Write(h.Logger, call.Name, reply.Thrown, "request_id", h.request.logID)
 		return reply.Value, originals.findOriginal(reply.Thrown), err
-	})
+	}
 }
 
 func (h *runHost) RunAction(name string, arguments []byte) ([]byte, error) {
 	if h.request.depth == maxDepth {
 		return nil, function.NewLimitError("actions are nested deeper than the limit of %d, at %.200q", maxDepth, name)
 	}
-	return h.call(name, arguments, func(arguments []byte) ([]byte, *function.Error, error) {
-		nested := h.request
-		nested.Function, nested.Arguments, nested.ID, nested.HTTP = name, arguments, "", nil
-		nested.parent, nested.depth = h, nested.depth+1
-		outcome, err := h.Runner.call(h.ctx, nested, true)
-		return outcome.Value, outcome.Thrown, err
-	})
+	return h.makeCall(&hostCall{Operation: operationAction, Name: name, Arguments: arguments})
+}
+
+func (h *runHost) attemptAction(call *hostCall) ([]byte, *function.Error, error) {
+	nested := h.request
+	nested.Function, nested.Arguments, nested.ID, nested.HTTP = call.Name, call.Arguments, "", nil
+	if nested.depth++; h.Reservation != nil {
+		nested.parent = h
+	}
+	outcome, err := h.call(h.ctx, nested, true)
+	return outcome.Value, outcome.Thrown, err
 }
 
 func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, _ error) {
-	return changeJobs(h, name, func(session *table.Session, program function.Program) (string, error) {
-		return session.Schedule(program, name, arguments, dueTime)
+	id, err := h.makeCall(&hostCall{Operation: operationSchedule, Name: name, Arguments: arguments, DueSeconds: dueTime.Unix(), DueNanoseconds: dueTime.Nanosecond()})
+	return string(id), err
+}
+
+func (h *runHost) prepareSchedule(call *hostCall) attemptFunc {
+	commit := prepareJobChange(h, func(session *table.Session, program function.Program) (string, error) {
+		return session.Schedule(program, call.Name, call.Arguments, time.Unix(call.DueSeconds, int64(call.DueNanoseconds)))
 	})
+	return func() ([]byte, *function.Error, error) {
+		jobID, err := commit()
+		call.IsInDoubt = call.IsInDoubt || err != nil && function.ToError(err).Code == errorcode.OutcomeUnknown
+		return []byte(jobID), nil, err
+	}
 }
 
 func (h *runHost) Cancel(jobID string) (hasExisted bool, _ error) {
-	return changeJobs(h, "", func(session *table.Session, _ function.Program) (bool, error) { return session.Cancel(jobID) })
+	commit := prepareJobChange(h, func(session *table.Session, _ function.Program) (bool, error) { return session.Cancel(jobID) })
+	failure, _ := h.retryCall("", func() (err error) {
+		hasExisted, err = commit()
+		return err
+	})
+	if failure != nil {
+		return false, failure
+	}
+	return hasExisted, nil
 }
 
-// changeJobs commits what change writes, at most once, and returns the result of the run of change that has committed.
-// name is as in retryCall.
-func changeJobs[Result any](h *runHost, name string, change func(*table.Session, function.Program) (Result, error)) (result Result, _ error) {
+// prepareJobChange returns a function that tries to commit what change writes, at most once in all its calls, and returns the
+// result of the run of change that has committed.
+func prepareJobChange[Result any](h *runHost, change func(*table.Session, function.Program) (Result, error)) (commit func() (Result, error)) {
 	call := function.Call{WallClock: h.GetTime()}
 	rand.Read(call.Seed[:])
 	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (result Result, _ []kv.Pair, _ error) {
@@ -182,19 +236,20 @@ func changeJobs[Result any](h *runHost, name string, change func(*table.Session,
 		outcome, err := session.Finish(nil, nil)
 		return result, outcome.Writes, cmp.Or(err, changeErr)
 	})
-	failure := h.retryCall(name, func() (err error) {
-		result, err = transaction.Commit(storageTimeout)
-		if errors.Is(err, kv.ErrOutcomeUnknown) {
-			return function.NewError(errorcode.OutcomeUnknown, "the job may have been scheduled or canceled")
-		} else if err != nil {
-			return function.ToStorageError(err)
-		}
-		return nil
-	})
-	if failure != nil {
-		return result, failure
+	return func() (Result, error) {
+		result, err := transaction.Commit(storageTimeout)
+		return result, convertCommitError(err, "the job may have been scheduled or canceled")
 	}
-	return result, nil
+}
+
+// convertCommitError returns nil for nil.
+func convertCommitError(err error, unknownOutcomeMessage string) error {
+	if errors.Is(err, kv.ErrOutcomeUnknown) {
+		return function.NewError(errorcode.OutcomeUnknown, "%s", unknownOutcomeMessage)
+	} else if err != nil {
+		return function.ToStorageError(err)
+	}
+	return nil
 }
 
 func (h *runHost) GetTime() time.Time { return h.Runner.GetTime() }

@@ -43,6 +43,7 @@ var ErrInterrupted = function.NewError(errorcode.OutcomeUnknown, "the server sto
 type Catalog interface {
 	function.Catalog
 	LacksFunction(at kv.Stamp, name string) bool
+	CheckGoCode(at kv.Stamp) error
 }
 
 // Config holds the dependencies of a Runner. Registerer may be nil.
@@ -76,6 +77,8 @@ type Runner struct {
 	lifetime  context.Context
 	interrupt context.CancelCauseFunc
 	runs      sync.WaitGroup // of reservations
+	// forwardingLock is held for reading by each call of another server that is in progress, and for good after Shutdown.
+	forwardingLock sync.RWMutex
 }
 
 // NewRunner returns a Runner. The caller must call Shutdown.
@@ -96,6 +99,7 @@ func NewRunner(config Config) *Runner {
 func (r *Runner) Shutdown(gracePeriod time.Duration) {
 	r.admission.close()
 	defer time.AfterFunc(gracePeriod, func() { r.interrupt(ErrInterrupted) }).Stop()
+	r.forwardingLock.Lock()
 	r.runs.Wait()
 	r.interrupt(ErrInterrupted)
 	r.transport.CloseIdleConnections()

@@ -1,6 +1,7 @@
 package action_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,12 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/server/keyspace"
 	"github.com/readset/readset/internal/server/servertest"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // newBillingConfig has a Go app whose action billing:charge posts to a URL, and then increments the counter "charges".
@@ -28,6 +30,12 @@ func newBillingConfig(t *testing.T, config server.Config, version string) server
 		}
 		return readset.RunMutation[float64](ctx, "app:increment", idArguments{"charges"})
 	}, readset.Retry(readset.RetryPolicy{MaxAttempts: 1}))
+	readset.InternalAction(app, "billing:describe", func(ctx *readset.ActionContext, _ struct{}) (string, error) {
+		subject, _ := ctx.GetSubject()
+		return version + " " + subject, nil
+	})
+	readset.InternalQuery(app, "billing:echo", func(_ *readset.QueryContext, args nameArguments) (string, error) { return args.Name, nil })
+	readset.Action(app, "billing:callAll", callAllOperations)
 	readset.Mutation(app, "billing:schedule", func(ctx *readset.MutationContext, args urlArguments) (string, error) {
 		return ctx.RunAfter(0, "billing:charge", args)
 	})
@@ -36,6 +44,26 @@ func newBillingConfig(t *testing.T, config server.Config, version string) server
 	require.NoError(t, err)
 	config.JobLeaseDuration = time.Hour
 	return config
+}
+
+// callAllOperations posts to a URL, and then makes each kind of call that needs a Go function.
+func callAllOperations(ctx *readset.ActionContext, args urlArguments) (results []any, _ error) {
+	_, err := post(ctx, args)
+	addResult := func(result any, callErr error) { results, err = append(results, result), errors.Join(err, callErr) }
+	charges := idArguments{"charges"}
+	addResult(readset.RunMutation[int](ctx, "app:increment", charges))
+	addResult(readset.RunMutation[int](ctx, "app:increment", charges, readset.IdempotencyKey("key")))
+	addResult(readset.RunMutation[int](ctx, "app:increment", charges, readset.IdempotencyKey("key")))
+	addResult(readset.RunQuery[int](ctx, "app:count", charges))
+	addResult(readset.RunAction[string](ctx, "billing:describe", nil))
+	_, thrown := readset.RunMutation[int](ctx, "app:increment", idArguments{"refused"})
+	if refusal, isForCaller := errors.AsType[*readset.Error](thrown); isForCaller {
+		addResult(refusal.Message, nil)
+	}
+	text, echoErr := readset.RunQuery[string](ctx, "billing:echo", nameArguments{strings.Repeat("x", kv.MaxValueBytes+1<<20)})
+	addResult(len(text), echoErr)
+	_, scheduleErr := ctx.RunAfter(time.Hour, "app:increment", charges)
+	return results, errors.Join(err, scheduleErr)
 }
 
 // upgradeGoApp starts a server of version 2 beside f, and activates it.
@@ -92,21 +120,47 @@ func TestServerWithoutTheActiveGoCodeLeasesNoAction(t *testing.T) {
 	mock.receive().status <- http.StatusOK
 }
 
-func TestKnownIssueGoUpgradeFailsTheNextCallOfAClientsAction(t *testing.T) {
-	t.Parallel()
-	old, mock := startServer(t, newBillingConfig(t, servertest.NewConfig(), "1")), startMockService(t)
+// startOvertakenAction calls an action as the user ann, and upgrades the Go app while the action waits for its first request.
+// finish lets it continue, and returns its answer.
+func startOvertakenAction(t *testing.T, config server.Config, name string) (upgraded *fixture, finish func() string) {
+	old, mock := startServer(t, newBillingConfig(t, config, "1")), startMockService(t)
 	answers := make(chan string, 1)
+	body := fmt.Sprintf(`{"function": %q, "args": {"url": %q}, "requestId": %q}`, name, mock.url, protocol.NewRequestID())
 	go func() {
-		answers <- old.sendAction("billing:charge", fmt.Sprintf(`{"url": %q}`, mock.url), protocol.NewRequestID())
+		answers <- old.send(http.MethodPost, protocol.ActionPath, body, "Authorization", "Bearer "+old.signToken("ann")).body
 	}()
 	request := mock.receive()
-	upgraded := old.upgradeGoApp()
-	request.status <- http.StatusOK
-	answered := receive(t, answers)
-	var violation error
-	if !strings.Contains(upgraded.countCharges(), `"value":1`) {
-		require.Contains(t, answered, "does not have the current version")
-		violation = fmt.Errorf("the charge was not recorded: %s", answered)
+	return old.upgradeGoApp(), func() string {
+		request.status <- http.StatusOK
+		return receive(t, answers)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestClientsActionThatAGoUpgradeOvertakesCallsTheNewCodeOnce(t *testing.T) {
+	t.Parallel()
+	for name, adjust := range map[string]func(*server.Config){"no fault": func(*server.Config) {}, "lost replies": loseCommitReplies} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := servertest.NewConfig()
+			adjust(&config)
+			upgraded, finish := startOvertakenAction(t, config, "billing:callAll")
+			startServer(t, upgraded.config) // competes for the calls
+			require.Contains(t, finish(), `"value":[1,2,2,2,"2 ann","refused",5242880]`)
+			require.Contains(t, upgraded.countCharges(), `"value":2`)
+			require.Len(t, upgraded.listJobs(), 1)
+		})
+	}
+}
+
+func TestCallThatNoServerTakesFailsAndIsNeverMade(t *testing.T) {
+	t.Parallel()
+	upgraded, finish := startOvertakenAction(t, servertest.NewConfig(), "billing:charge")
+	upgraded.stop()
+	require.Contains(t, finish(), "does not have the current version")
+	prefix := keyspace.ClusterState.NewKey('f')
+	at, err := upgraded.config.Store.GetFreshStamp(time.Minute)
+	require.NoError(t, err)
+	results, err := upgraded.config.Store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}}}, time.Minute)
+	require.NoError(t, err)
+	require.Empty(t, results[0].Pairs)
 }
