@@ -74,6 +74,30 @@ func TestUnconfirmedStepRefusesOnlyCommitsThatItCouldMakeLate(t *testing.T) {
 	})
 }
 
+func TestLeadOfTimestampsIsReportedAndRecorded(t *testing.T) {
+	const step = 40 * time.Second
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(time.Second)
+		c.setClockOffsets(step)
+		c.sleep(2 * time.Second)
+		c.setClockOffsets(0)
+		c.sleep(2 * time.Second)
+		ahead := c.getStamp().Timestamp
+		require.InDelta(t, step.Seconds()-2, c.client.GetClockLead().Seconds(), 2)
+		status, err := c.client.GetStatus(timeout)
+		require.NoError(t, err)
+		require.InDelta(t, 2000-step.Milliseconds(), status.ClockErrorMillis, 2000)
+
+		c.sleep(step)
+		c.restartAllNodes(false)
+		c.sleep(10 * time.Second)
+		status, err = c.client.GetStatus(timeout)
+		require.NoError(t, err)
+		require.InDelta(t, ahead, status.SkippedTo, 1_000_000)
+		require.InDelta(t, 0, status.ClockErrorMillis, 2000)
+	})
+}
+
 func TestClocksThatStayAheadExpireNoLaterRequest(t *testing.T) {
 	const retention = 3 * time.Second
 	runCluster(t, 3, storage.Tuning{VersionRetention: retention, RequestRetention: retention}, func(c *testCluster) {

@@ -186,7 +186,7 @@ func (h *Cluster) assessClock(errorMillis int64) {
 		h.addProblem("the storage nodes' clocks are %v ahead of the database's time, so jobs are late and functions that depend on the time fail; correct the clocks, or if they are right, "+
 			"run `readset cluster confirm-clock`", lead.Round(time.Second))
 	case lead < -oracle.MaxClockError:
-		h.addProblem("the storage nodes' clocks are %v behind the database's time, so a row dated by such a clock expires early; correct the clocks", -lead.Round(time.Second))
+		h.addProblem("the storage nodes' clocks are %v behind the database's time, so a row dated by such a clock expires early; correct the clocks, or if they are right, wait that long", -lead.Round(time.Second))
 	}
 }
 

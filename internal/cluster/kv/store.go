@@ -17,8 +17,9 @@ type Store interface {
 	GetFreshStamp(timeout time.Duration) (Stamp, error)
 	// GetNewestStamp returns the newest stamp that this process has seen, without blocking.
 	GetNewestStamp() Stamp
-	// GetUnconfirmedTime returns the storage nodes' time of day if the last fresh stamp was far behind it, and otherwise 0. Either may
-	// be the right time, so whether an instant between them has passed is unknown. It does not block.
+	// GetUnconfirmedTime returns the storage nodes' time of day if the last fresh stamp was far behind it. Either may be the right time,
+	// so whether an instant between them has passed is unknown. Otherwise it returns 0, or the time at which the last such lag ended,
+	// which concerns only the runs from before then. It does not block.
 	GetUnconfirmedTime() Timestamp
 	// GetClusterVersion returns the newest cluster version that this process has learned, without blocking. It never falls.
 	GetClusterVersion() clusterversion.Version

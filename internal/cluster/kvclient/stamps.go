@@ -57,6 +57,9 @@ func (s *stampSource) GetNewestStamp() kv.Stamp { return *s.newestStamp.Load() }
 // GetUnconfirmedTime implements kv.Store.
 func (s *stampSource) GetUnconfirmedTime() kv.Timestamp { return s.clock.GetUnconfirmedTime() }
 
+// GetClockLead returns how far the last fresh stamp was ahead of the storage nodes' time of day, or 0 unless that was far.
+func (s *stampSource) GetClockLead() time.Duration { return s.clock.GetClockLead() }
+
 // observeStamp requires the mutex.
 func (s *stampSource) observeStamp(stamp kv.Stamp) {
 	if stamp.Timestamp > s.newestStamp.Load().Timestamp {

@@ -18,6 +18,9 @@ type Clock struct {
 	timestamp atomic.Uint64
 	fenced    atomic.Pointer[wire.FencedStamp]
 	answered  atomic.Pointer[wire.FencedStamp] // the newest argument of ObserveAnswer
+	// endedLagTime is the part of the last unconfirmed time that timestamps had reached when that lag ended. A run that began during the
+	// lag may still be in progress.
+	endedLagTime atomic.Uint64
 }
 
 // ObserveTimestamp takes a timestamp that has been issued.
@@ -45,6 +48,9 @@ func (c *Clock) ObserveStamp(stamp *wire.FencedStamp) {
 
 // ObserveAnswer is ObserveStamp for wire.Timestamps.Newest.
 func (c *Clock) ObserveAnswer(newest *wire.FencedStamp) {
+	if last := c.answered.Load(); last.GetUnconfirmedTime() != 0 && newest.GetTimestamp() > last.Timestamp && newest.UnconfirmedTime == 0 {
+		c.endedLagTime.Store(min(last.UnconfirmedTime, newest.Timestamp))
+	}
 	raiseStamp(&c.answered, newest)
 	c.ObserveStamp(newest)
 }
@@ -56,7 +62,14 @@ func raiseStamp(target *atomic.Pointer[wire.FencedStamp], stamp *wire.FencedStam
 }
 
 // GetUnconfirmedTime returns the value of kv.Store.GetUnconfirmedTime.
-func (c *Clock) GetUnconfirmedTime() kv.Timestamp { return c.answered.Load().GetUnconfirmedTime() }
+func (c *Clock) GetUnconfirmedTime() kv.Timestamp {
+	return max(c.answered.Load().GetUnconfirmedTime(), c.endedLagTime.Load())
+}
+
+// GetClockLead returns the wire.FencedStamp.ClockLeadMicros of the newest answer.
+func (c *Clock) GetClockLead() time.Duration {
+	return time.Duration(c.answered.Load().GetClockLeadMicros()) * time.Microsecond
+}
 
 // GetTimestamp returns the newest timestamp.
 func (c *Clock) GetTimestamp() kv.Timestamp { return c.timestamp.Load() }

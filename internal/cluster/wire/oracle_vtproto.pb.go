@@ -133,6 +133,7 @@ func (m *FencedStamp) CloneVT() *FencedStamp {
 	r.CatalogVersion = m.CatalogVersion
 	r.Fence = m.Fence
 	r.UnconfirmedTime = m.UnconfirmedTime
+	r.ClockLeadMicros = m.ClockLeadMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -474,6 +475,11 @@ func (m *FencedStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockLeadMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLeadMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnconfirmedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedTime))
 		i--
@@ -632,6 +638,9 @@ func (m *FencedStamp) SizeVT() (n int) {
 	}
 	if m.UnconfirmedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedTime))
+	}
+	if m.ClockLeadMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockLeadMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1510,6 +1519,25 @@ func (m *FencedStamp) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockLeadMicros", wireType)
+			}
+			m.ClockLeadMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockLeadMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

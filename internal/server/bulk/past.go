@@ -77,9 +77,9 @@ type statusReader interface {
 }
 
 // checkTimeOfDay refuses a time of day, converted to timestamp, unless timestamps have followed the clocks ever since. Otherwise a
-// commit after that time may have a lower timestamp.
+// commit after that time may have a lower timestamp, or a commit before it a higher timestamp.
 func (s *Service) checkTimeOfDay(timestamp kv.Timestamp) error {
-	const advice = "so commits have timestamps below their time of day; pass a timestamp instead, such as that of a mutation's reply or of `readset changes`"
+	const advice = "so the timestamps of commits differ from their time of day; pass a timestamp instead, such as that of a mutation's reply or of `readset changes`"
 	if lag := kv.GetClockLag(s.Store); lag > 0 {
 		return function.NewError(errorcode.InvalidRequest, "the database's time is %v behind the storage nodes' clocks, %s", lag.Round(time.Second), advice)
 	}
@@ -89,7 +89,7 @@ func (s *Service) checkTimeOfDay(timestamp kv.Timestamp) error {
 	}
 	status, err := reader.GetStatus(storageTimeout)
 	if timestamp < status.GetSkippedTo() {
-		return function.NewError(errorcode.InvalidRequest, "the database's time was behind the clocks until it was moved forward to %s, %s", kv.FormatTime(status.SkippedTo), advice)
+		return function.NewError(errorcode.InvalidRequest, "the database's time did not follow the clocks before %s, %s", kv.FormatTime(status.SkippedTo), advice)
 	}
 	return err
 }

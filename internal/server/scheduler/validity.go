@@ -113,7 +113,7 @@ func (s *Scheduler) checkValidity(q *query, stamp kv.Stamp, class batch.Class) {
 
 // addTimeAdvice extends a message about a query without a current result, if kv.ErrTimeUnconfirmed may be the cause.
 func (s *Scheduler) addTimeAdvice(message string) string {
-	if s.store.GetUnconfirmedTime() == 0 {
+	if kv.GetClockLag(s.store) == 0 {
 		return message
 	}
 	return message + "; perhaps " + kv.ErrTimeUnconfirmed.Error()

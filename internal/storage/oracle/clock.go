@@ -15,6 +15,8 @@ const (
 	// maxUnguardedStep replaces MaxClockError in a cluster whose rows do not expire. It is the default retention of requests, whose
 	// floor a larger step would move into the future.
 	maxUnguardedStep = 24 * time.Hour
+	// maxCeilingLag is how far the clock may pass the committed ceiling before the oracle issues nothing, as during an outage of the quorum.
+	maxCeilingLag = time.Second
 	// slewDivisor bounds the correction of a guarded clock to a tenth of the elapsed time.
 	slewDivisor = 10
 )
@@ -62,17 +64,38 @@ func (i *issuer) updateClock(now time.Duration) {
 		i.Clock = i.guarded.advance(&i.Settings, now)
 		i.timeOfDayOffset = timeOfDay - kv.Timestamp(now.Microseconds())
 	}
-	i.clockError = computeLead(timeOfDay, i.Clock)
+	if i.clockError = 0; timeOfDay != 0 {
+		i.clockError = computeLead(timeOfDay, max(i.Clock, i.sequence.GetLast()))
+	}
 }
 
-// findUnconfirmedTime returns wire.FencedStamp.UnconfirmedTime for the last timestamp. That also lags just after an outage, until
-// the ceiling has risen.
-func (i *issuer) findUnconfirmedTime() kv.Timestamp {
-	timeOfDay := i.timeOfDayOffset + kv.Timestamp(i.issueTime.Microseconds())
-	if i.timeOfDayOffset == 0 || computeLead(timeOfDay, i.intents.last.Timestamp) <= MaxClockError {
-		return 0
+// isCeilingOutdated reports whether a timestamp below the ceiling would date a read or a commit before its request.
+func (i *issuer) isCeilingOutdated(now time.Duration) bool {
+	clock := i.guarded.timestamp + kv.Timestamp((now - i.guarded.updateTime).Microseconds())
+	return i.guarded.timestamp != 0 && computeLead(clock, i.Ceiling) > maxCeilingLag
+}
+
+// compareWithTimeOfDay returns the UnconfirmedTime and the ClockLeadMicros of the wire.FencedStamp for the last timestamp.
+func (i *issuer) compareWithTimeOfDay() (unconfirmedTime kv.Timestamp, leadMicros uint64) {
+	timeOfDay, last := i.timeOfDayOffset+kv.Timestamp(i.issueTime.Microseconds()), i.intents.last.Timestamp
+	switch lag := computeLead(timeOfDay, last); {
+	case i.timeOfDayOffset == 0 || lag.Abs() <= MaxClockError:
+		return 0, 0
+	case lag < 0:
+		return 0, last - timeOfDay
 	}
-	return timeOfDay
+	return timeOfDay, 0
+}
+
+// FindUnrecordedLead returns the last timestamp if it is too far ahead of both the time of day and Settings.SkippedTo, and otherwise 0.
+// A skip to it moves no timestamp, and records that the times of day before it do not match their timestamps.
+func (s *Server) FindUnrecordedLead() kv.Timestamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if i := s.issuer; i != nil && i.clockError < -MaxClockError && computeLead(i.sequence.GetLast(), i.SkippedTo) > MaxClockError {
+		return i.sequence.GetLast()
+	}
+	return 0
 }
 
 // GetClockError returns how far the time of day of a quorum is ahead of the oracle. It is 0 unless the server issues timestamps.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 func TestGuardedClock(t *testing.T) {
@@ -54,5 +55,34 @@ func TestGuardedClock(t *testing.T) {
 			}
 			require.Equal(t, convert(start+100*time.Second+test.expectedOffset), last)
 		})
+	}
+}
+
+func TestNoTimestampIsFromTheStartOfAnOutage(t *testing.T) {
+	const start, outage = kv.Timestamp(1 << 50), 30 * time.Second
+	for name, update := range map[string]func(*testServer){
+		"a paused leader":   func(*testServer) {},
+		"silent followers":  func(s *testServer) { s.settings.Clock = 0; s.Update(s.settings) },
+		"a pending ceiling": func(s *testServer) { s.settings.Clock += kv.Timestamp(outage.Microseconds()); s.Update(s.settings) },
+	} {
+		s := newTestServer(0)
+		requestTimestamp := func() kv.Timestamp {
+			s.ReceiveRequest(wire.Requester{Address: "server"}, &wire.TimestampsRequest{Count: 1})
+			return s.takeMessages("server")[0].GetTimestamps().FirstTimestamp
+		}
+		setClock := func(clock kv.Timestamp) {
+			s.settings.Clock, s.settings.Ceiling = clock, clock+ceilingLead
+			s.Update(s.settings)
+		}
+		s.settings.FollowsClockSteps = true
+		setClock(start)
+		require.InDelta(t, start, requestTimestamp(), 10, name)
+		s.now += time.Duration(ceilingLead)*time.Microsecond + maxCeilingLag/2
+		require.NotZero(t, requestTimestamp(), "%s: a slow write of the ceiling delays no request", name)
+		s.now = outage
+		update(s)
+		require.Zero(t, requestTimestamp(), name)
+		setClock(start + kv.Timestamp(outage.Microseconds()))
+		require.InDelta(t, s.settings.Clock, requestTimestamp(), 10, name)
 	}
 }

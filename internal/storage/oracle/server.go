@@ -130,6 +130,9 @@ func (s *Server) GetNewest() *wire.FencedStamp {
 
 // issue returns the last of count consecutive timestamps, or 0 if the ceiling is too low.
 func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
+	if i.isCeilingOutdated(now) {
+		return 0
+	}
 	clock := i.Clock
 	if clock != 0 {
 		clock += kv.Timestamp(min(now-i.settingsTime, idleInterval).Microseconds())
@@ -144,7 +147,8 @@ func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
 
 func (i *issuer) getNewest() *wire.FencedStamp {
 	if last := i.intents.last; last.Timestamp > i.newest.GetTimestamp() {
-		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence, UnconfirmedTime: i.findUnconfirmedTime()}
+		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence}
+		i.newest.UnconfirmedTime, i.newest.ClockLeadMicros = i.compareWithTimeOfDay()
 	}
 	return i.newest
 }

@@ -41,6 +41,7 @@ type Leader struct {
 	Announce func(*wire.ClusterInfo)
 
 	isRaisingCeiling, hasRaisedCeiling bool
+	isRecordingLead                    bool
 	oracleTerms                        wire.OracleTerms // nil until they end with the leader's own
 	announcedVersion                   uint64
 	pendingStateChangeCount            int // of the SetStoreState changes that are proposed and not applied
@@ -63,6 +64,10 @@ func (l *Leader) Update(voters []*peer.Peer) {
 		}
 		if ceiling := l.Oracle.Update(settings); ceiling != 0 && !l.isRaisingCeiling {
 			l.raiseCeiling(ceiling)
+		}
+		if timestamp := l.Oracle.FindUnrecordedLead(); timestamp != 0 && !l.isRecordingLead {
+			l.isRecordingLead = true
+			l.Propose(&format.SystemChange{Change: &format.SystemChange_SkipToTimestamp{SkipToTimestamp: timestamp}}, func(*wire.Failure) { l.isRecordingLead = false })
 		}
 	}
 	// Requesters turn to a leader when they hear of it, so it first needs room below its ceiling.

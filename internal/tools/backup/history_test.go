@@ -311,6 +311,24 @@ func TestTimeOfDayIsRefusedWhereTimestampsWereBehind(t *testing.T) {
 	require.NoError(t, checkTimeOfDay(segments, 80*secondMicros))
 }
 
+func TestTimeOfDayIsRefusedWhereTimestampsWereAhead(t *testing.T) {
+	t.Parallel()
+	source, location := startEmptyCluster(t), directory(t.TempDir())
+	b := startSteppedBackup(t, source, location)
+	earlier := b.logPairs(newRow("earlier"))
+	time.Sleep(time.Until(time.UnixMicro(int64(earlier)).Add(time.Second))) // a new leader's timestamps may be that far ahead
+	require.NoError(t, source.SkipToTimestamp(earlier+kv.Timestamp(time.Hour.Microseconds()), DefaultTimeout))
+	b.logPairs(newRow("v"))
+	b.logPairs(newRow("w"))
+	verifyAt := func(text string) error {
+		_, _, err := Verify(t.Context(), location, Options{Time: text})
+		return err
+	}
+	require.ErrorContains(t, verifyAt(time.Now().Add(time.Second).Format(time.RFC3339Nano)), "pass a timestamp instead")
+	require.NoError(t, verifyAt(time.UnixMicro(int64(earlier)).Add(-time.Microsecond).Format(time.RFC3339Nano)))
+	require.NoError(t, verifyAt(fmt.Sprint(b.end.Timestamp)))
+}
+
 // signalingWriter sends each write, unless an earlier one is still unread.
 type signalingWriter chan string
 

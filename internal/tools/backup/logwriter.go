@@ -27,6 +27,7 @@ type logWriter struct {
 	// end is the end of the log, and lastName the segment that ends there, if any.
 	end      kv.Stamp
 	lastName string
+	lastLead segmentRange // that this writer has recorded
 }
 
 // resume finds the end of the log, or starts a new log.
@@ -104,6 +105,9 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 	if endTime := startTime.Add(-time.Duration(to.Timestamp-w.end.Timestamp) * time.Microsecond); startTime.Sub(endTime) > 2*maxIdleSegmentLength {
 		w.completeTime.Store(&endTime) // as after a restart
 	}
+	if err := w.recordLead(ctx, to.Timestamp, w.client.GetClockLead()); err != nil {
+		return err
+	}
 	if err := w.hold.Advance(w.end.Timestamp, w.getTimeout()); err != nil {
 		return err
 	}
@@ -116,6 +120,21 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 		w.completeTime.Store(&startTime)
 	}
 	return err
+}
+
+// recordLead marks the times of day that lie behind the fresh timestamp by up to lead. The name of a file holds them, since the segments
+// with the commits of such a time may follow it by hours. One file covers the timestamps of leadFileLength.
+func (w *logWriter) recordLead(ctx context.Context, timestamp kv.Timestamp, lead time.Duration) error {
+	const leadFileLength = 10 * time.Second
+	times := segmentRange{kv.SubtractDuration(timestamp, lead+w.SegmentInterval), timestamp + kv.Timestamp(leadFileLength.Microseconds())}
+	if lead == 0 || w.lastLead.from <= times.from && timestamp < w.lastLead.to {
+		return nil
+	}
+	if err := w.location.createFile(ctx, times.getPrefix()+leadSuffix, fmt.Appendln(nil, lead)); err != nil {
+		return fmt.Errorf("write %s%s to %v: %w", times.getPrefix(), leadSuffix, w.location, err)
+	}
+	w.lastLead = times
+	return nil
 }
 
 func (w *logWriter) copyChanges(ctx context.Context, to kv.Stamp) error {

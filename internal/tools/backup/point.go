@@ -71,7 +71,7 @@ func (o Options) findRestorePoint(ctx context.Context, location Location, prefer
 	}
 	point, err := o.followLog(ctx, location, files, full, timestamp)
 	if err == nil && o.Time != "" && !kv.IsTimestamp(o.Time) {
-		err = checkTimeOfDay(point.segments, timestamp)
+		err = cmp.Or(checkTimeOfDay(point.segments, timestamp), checkLeads(files.leads, timestamp))
 	}
 	if err != nil {
 		return nil, err
@@ -86,6 +86,17 @@ func checkTimeOfDay(segments []*segmentHeader, timestamp kv.Timestamp) error {
 		if lag > 0 && segment.To+kv.Timestamp(lag.Microseconds()) > timestamp {
 			return fmt.Errorf("the database's time was then %v behind the clocks, so later commits have lower timestamps; "+
 				"pass a timestamp instead, which for that time is about %d", lag.Round(time.Second), max(segment.From, kv.SubtractDuration(timestamp, lag)))
+		}
+	}
+	return nil
+}
+
+// checkLeads refuses a time of day, converted to timestamp, if commits from before it may have higher timestamps.
+func checkLeads(leads []segmentRange, timestamp kv.Timestamp) error {
+	for _, lead := range leads {
+		if lead.from <= timestamp && timestamp < lead.to {
+			return fmt.Errorf("the database's time was then ahead of the clocks, so earlier commits have higher timestamps, up to about %d; "+
+				"pass a timestamp instead, such as that of a mutation's reply or of `readset changes`", lead.to)
 		}
 	}
 	return nil
