@@ -203,7 +203,7 @@ func TestRowsExpireInResultsExportsAndRestoresButNotAfterAClockStep(t *testing.T
 	require.NoError(t, err)
 	require.Empty(t, exportOfferIDs(t, url))
 	_, err = runCommand(t, "export", "--table", "offers", "--url", url, "--at", "-1h")
-	require.ErrorContains(t, err, "until it was moved forward")
+	require.ErrorContains(t, err, "did not follow the clocks before")
 
 	// A cluster whose clocks are a day later hides the restored rows, and can still export them.
 	options.DataDirectory, options.ServerCount = t.TempDir(), 0
