@@ -10,4 +10,7 @@
   the same time of day and new boots, so they must act alike. If they follow, the second case expires rows early. If they wait for a confirmation, every power cut of over 10 s stops all jobs,
   and all functions that ask about that time, until an operator comes. Only a clock outside the voters could tell the cases apart, and nothing says that it is right or has outlasted the outage.
   The limit of 5 minutes bounds the error of the first choice. `TestKnownIssueStepDuringAStopOfAllVotersIsFollowed` shows it.
+- **Checked again: let expiry advance only by measured time.** Timestamps and jobs would follow the clocks, and expiry would stay behind by the unmeasured stop. But take a row that expires 2 minutes into the stop.
+  After the true stop it must be absent, and after the step it must be present, so either answer is wrong in one case, and the first case is the common one. Only a refusal is right in both. Waiting does not end
+  it: the two cases stay 3 minutes and 50 s apart, so the rows in doubt change, but some always are. It ends only when someone corrects or confirms the clocks, which is the operator's step again.
 - **Test.** `TestClockStepDuringAStopWithoutARebootAwaitsConfirmation`, `TestStepDuringAMeasuredStopOfAllVotersIsNotFollowed`, `TestClockFileMeasuresAStopWithinOneBoot`.
