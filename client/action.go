@@ -60,7 +60,6 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 		if err != nil {
 			return nil, err
 		}
-		a.call.RequestID = cmp.Or(a.call.RequestID, current.serverClock.newRequestID())
 		response, err := a.send(ctx, current, token)
 		a.client.mutex.Lock()
 		current.actionCount--
@@ -88,7 +87,7 @@ func (a *actionCall) run(ctx context.Context) (json.RawMessage, error) {
 	}
 }
 
-// waitForConnection counts the action in the actionCount of its result.
+// waitForConnection counts the action in the actionCount of its result, whose server dates a missing request id.
 func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, token string, err error) {
 	for c := a.client; ctx.Err() == nil; _ = sleep(ctx, connectionPollInterval) {
 		c.mutex.Lock()
@@ -100,7 +99,7 @@ func (a *actionCall) waitForConnection(ctx context.Context) (_ *connection, toke
 		a.caller = cmp.Or(a.caller, caller)
 		isUsable := current != nil && *a.caller == *caller
 		if isUsable {
-			token = current.token
+			token, a.call.RequestID = current.token, cmp.Or(a.call.RequestID, current.serverClock.newRequestID())
 			current.actionCount++
 		}
 		c.mutex.Unlock()

@@ -19,6 +19,7 @@ var errClockStep = errors.New("the machine was suspended, or its clock was set")
 
 // serverClock is the time of day of a connection's server. It dates request ids, since the machine's clock may be wrong.
 type serverClock struct {
+	// A clock line replaces both fields, with its arrival and its time.
 	dialTime    time.Time
 	helloMillis int64 // 0 from a server up to release 7038974d
 }

@@ -33,7 +33,6 @@ type connection struct {
 	client               *Client
 	socket               net.Conn
 	server               server
-	serverClock          serverClock
 	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc
@@ -59,6 +58,7 @@ type connection struct {
 	refreshTimer  *time.Timer
 	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer
+	serverClock   serverClock
 	lease         lease
 	leaseTimer    *time.Timer
 	uplink        uplinkCheck
@@ -241,6 +241,10 @@ func (c *connection) HandleLine(line []byte) error {
 		if c.scheduleFailback(); response.Type == protocol.TypeHello {
 			c.client.reportConnectionChange(c.server.url, nil)
 		}
+	case response.Type == protocol.TypeClock:
+		c.client.mutex.Lock()
+		defer c.client.mutex.Unlock()
+		c.serverClock = serverClock{dialTime: time.Now(), helloMillis: response.WallClockMillis}
 	case response.Type == protocol.TypeHomes:
 		c.client.setHomeRules(response.Homes)
 	case response.Type == protocol.TypeAuthenticated:

@@ -50,6 +50,7 @@ const (
 	TypeServers       = "servers"
 	TypeHomes         = "homes"
 	TypeMove          = "move"
+	TypeClock         = "clock"
 )
 
 // Call names a function and its arguments.

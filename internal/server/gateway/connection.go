@@ -12,7 +12,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -42,6 +41,7 @@ type connection struct {
 	// See suspendSubscriptions and markAwaitingStale.
 	isSuspended, hasIdentityTimer bool
 	hasSentMove                   bool
+	clockStepCount                uint32 // of Gateway.clock, when the client was last sent the time
 
 	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
 	moveTime       atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure
@@ -115,7 +115,7 @@ func (c *connection) open(stream net.Conn) error {
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{
 		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.getHeartbeatInterval(&c.lease).Milliseconds(),
-		Homes: c.takeHomeRules(), WallClockMillis: host.GetWallClock().UnixMilli(),
+		Homes: c.takeHomeRules(), WallClockMillis: c.takeWallClockMillis(),
 		DelayMillis: plan.GetReportedDelay().Milliseconds(), IsAvoided: plan.IsAvoided, ServerURLs: c.takeServerURLs(),
 	})
 	c.mutex.Unlock()

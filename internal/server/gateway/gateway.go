@@ -119,6 +119,7 @@ type Gateway struct {
 	advertisedURLs                      atomic.Pointer[[]string] // see setServerURLs
 	balancer                            membership.Balancer
 	plan                                atomic.Pointer[membership.Plan] // the last one of balancer
+	clock                               clockMonitor
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	sockets                             socketTable
@@ -146,6 +147,7 @@ func New(config Config) *Gateway {
 	g.lowPriorityFlushes.rampInterval, g.lowPriorityFlushes.getTime = lowPriorityRampInterval, g.getTime
 	g.labelFlushes.target = &g.lowPriorityFlushes
 	g.sockets.waitForEvents = (*poller.Poller).Wait
+	g.clock.getWallClock, g.clock.origin = host.GetWallClock, host.GetWallClock().Add(-g.getTime())
 	g.balancer.URL = config.AdvertisedURL
 	g.plan.Store(&membership.Plan{})
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)

@@ -123,6 +123,7 @@ func (g *Gateway) monitorLiveness() {
 			return
 		}
 		now, wallClock := g.getTime(), time.Now()
+		g.clock.detectStep(now)
 		due = append(due[:0], g.registry.takeUnscheduled()...)
 		for ; position < int((now-startTime+period/2)/period); position++ {
 			slot := &wheel[(position+1)%len(wheel)]
@@ -219,6 +220,10 @@ func (c *connection) checkLiveness(now, period time.Duration, wallClock time.Tim
 	if urls != nil {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeServers, ServerURLs: urls})
 	}
+	hasClockStepped := c.clockStepCount != c.gateway.clock.stepCount.Load()
+	if hasClockStepped {
+		c.queueResponse(&protocol.Response{Type: protocol.TypeClock, WallClockMillis: c.takeWallClockMillis()})
+	}
 	isPingDue := min(readSilence, now-c.lastPingTime) >= maxSilence/2
 	if isPingDue {
 		c.lastPingTime = now
@@ -227,7 +232,7 @@ func (c *connection) checkLiveness(now, period time.Duration, wallClock time.Tim
 	switch {
 	case isRefusing || !isOpen || hasExpiredAt(c.principal, wallClock):
 		c.flushAndUnlock()
-	case isHeartbeatDue || isPingDue && interval > maxSilence/4 || urls != nil: // otherwise the ping shares the next write
+	case isHeartbeatDue || isPingDue && interval > maxSilence/4 || urls != nil || hasClockStepped: // otherwise the ping shares the next write
 		c.queueHeartbeatAndUnlock()
 	default:
 		c.mutex.Unlock()

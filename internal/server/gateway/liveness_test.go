@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
 )
 
 func TestSimulatedHeartbeatWaitsForNearlyItsWholeInterval(t *testing.T) {
@@ -27,6 +30,20 @@ func TestSimulatedHeartbeatWaitsForNearlyItsWholeInterval(t *testing.T) {
 			require.Equal(t, previousCount+simulatedClientCount, countHeartbeats())
 		}
 	})
+}
+
+func TestClientLearnsOfEachStepOfTheServersClock(t *testing.T) {
+	var clockError atomic.Int64
+	getWallClock := func() time.Time { return time.Now().Add(time.Duration(clockError.Load())) }
+	s := startServer(t, newStore(), func(g *Gateway) { g.clock.getWallClock = getWallClock })
+	raw := s.dial()
+	for _, nextError := range []time.Duration{-48 * time.Hour, 0, time.Hour} {
+		clockError.Store(int64(nextError))
+		earliestMillis := getWallClock().UnixMilli()
+		line := raw.expect(protocol.TypeClock)
+		require.GreaterOrEqual(t, line.WallClockMillis, earliestMillis)
+		require.LessOrEqual(t, line.WallClockMillis, getWallClock().UnixMilli())
+	}
 }
 
 func TestPingOfAClientThatSendsNothingSharesTheNextWrite(t *testing.T) {

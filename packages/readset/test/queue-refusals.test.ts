@@ -37,6 +37,17 @@ for (const clockErrorMs of [-3 * DAY_MS, -600_000, 2 * DAY_MS]) {
   });
 }
 
+for (const clockErrorMs of [-2 * DAY_MS, 2 * DAY_MS]) {
+  test(`a request id follows the correction of a server's clock that was off by ${clockErrorMs} ms`, async (t) => {
+    const wallClockMs = Date.now();
+    const { client, connect } = await (await startDevice(t, { wallClockMs: wallClockMs + clockErrorMs })).startClient();
+    const connection = await connect();
+    await connection.send({ type: "clock", wallClockMs });
+    await storeMutations(client, "m:a");
+    checkRequestTime(await connection.receive(), wallClockMs);
+  });
+}
+
 test("after a suspension or a correction of the clock, a new connection dates the next request id", async (t) => {
   const wallClockMs = Date.now() + 3 * DAY_MS;
   const { client, connect } = await (await startDevice(t, { wallClockMs })).startClient();

@@ -328,6 +328,9 @@ export class Connection {
         }
         this.#markConnected(attempt);
         break;
+      case "clock":
+        attempt.dialed!.setServerTime(line.wallClockMs);
+        break;
       case "move":
         void this.#moveToNextServer(attempt, line.servers, line.maxDelayMs);
         break;

@@ -83,6 +83,7 @@ export type ConnectionLine =
       | HelloLine
       | { type: "authenticated"; expiresInMs?: number }
       | { type: "error"; error: ErrorBody }
+      | { type: "clock"; wallClockMs: number }
       | { type: "homes"; homes?: HomeRules }
       | { type: "servers"; servers: string[] }
       | { type: "move"; servers?: string[]; maxDelayMs?: number }

@@ -20,7 +20,9 @@ export class DialedSocket {
   hello!: HelloLine;
 
   readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
-  readonly #dialTime = { wallClockMs: Date.now(), monotonicMs: performance.now() };
+  /** The server's last report of its time, and the device's clocks at the dial or at a later report. */
+  #serverTimeMs: number | undefined;
+  #reportTime = readDeviceClocks();
   readonly #messages: string[] = [];
   /** The parts of an incomplete message. A damaged part makes that message a protocol violation. */
   readonly #parts: (string | undefined)[] = [];
@@ -42,6 +44,7 @@ export class DialedSocket {
     signal.addEventListener("abort", close);
     try {
       dialed.hello = await dialed.#receiveHello();
+      dialed.#serverTimeMs = dialed.hello.wallClockMs;
       if (dialed.hello.version !== PROTOCOL_VERSION) {
         throw new Error(`its version is ${dialed.hello.version}, and this client supports ${PROTOCOL_VERSION}`);
       }
@@ -63,11 +66,15 @@ export class DialedSocket {
    * `MAX_CLOCK_STEP_MS`, which is either a suspension or the correction of that clock.
    */
   readServerTimeMs(): number | undefined {
-    const { wallClockMs } = this.hello;
-    if (wallClockMs === undefined) return Date.now();
-    const elapsedMs = Math.floor(performance.now() - this.#dialTime.monotonicMs);
-    const stepMs = Math.max(0, Date.now() - this.#dialTime.wallClockMs - elapsedMs);
-    return stepMs > MAX_CLOCK_STEP_MS ? undefined : wallClockMs + elapsedMs + stepMs;
+    if (this.#serverTimeMs === undefined) return Date.now();
+    const elapsedMs = Math.floor(performance.now() - this.#reportTime.monotonicMs);
+    const stepMs = Math.max(0, Date.now() - this.#reportTime.wallClockMs - elapsedMs);
+    return stepMs > MAX_CLOCK_STEP_MS ? undefined : this.#serverTimeMs + elapsedMs + stepMs;
+  }
+
+  setServerTime(timeMs: number): void {
+    this.#serverTimeMs = timeMs;
+    this.#reportTime = readDeviceClocks();
   }
 
   send(text: string): void {
@@ -124,6 +131,10 @@ export class DialedSocket {
       });
     });
   }
+}
+
+function readDeviceClocks() {
+  return { wallClockMs: Date.now(), monotonicMs: performance.now() };
 }
 
 function decodePart(bytes: Uint8Array): string | undefined {
