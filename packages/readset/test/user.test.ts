@@ -145,3 +145,32 @@ test("a cached page keeps a user who has signed in again, and marks its results 
   const expected = { outcome: "stored", value: "of ada", isStale: true };
   assert.deepEqual(await returnToCachedPage(t, [undefined, "ada"]), expected);
 });
+
+test("the optimistic update of an aborted mutation does not reach the next user's results", async (t) => {
+  const { server, storage, startClient } = await startDevice(t);
+  const { client } = await startClient();
+  const subscription = client.subscribe("m:list", {});
+  const controller = new AbortController();
+  const reply = client.mutate(
+    "m:add",
+    {},
+    { signal: controller.signal, optimisticUpdate: (store) => store.updateQuery("m:list", () => "a row of ada") },
+  );
+  await storeMutations(client);
+  const finishWrites = storage.holdWrites();
+  const rejection = assert.rejects(reply, { name: "AbortError" });
+  controller.abort();
+  client.setAuth(ben);
+  const connection = await server.accept();
+  await connection.receive();
+  await connection.send({ type: "authenticated" });
+  await connection.send({
+    type: "result",
+    id: (await connection.receive()).id,
+    timestamp: 1,
+    value: "the rows of ben",
+  });
+  assert.equal(subscription.getState().value, "the rows of ben");
+  finishWrites();
+  await rejection;
+});

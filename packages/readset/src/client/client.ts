@@ -297,7 +297,7 @@ export class ReadsetClient {
       }
       // Two calls with one id have one effect, which must not show twice.
       const isRepeated = requestId !== undefined && this.#mutations.hasRequestId(requestId);
-      const layer = optimisticUpdate && !isRepeated ? new OptimisticLayer(optimisticUpdate) : undefined;
+      const layer = optimisticUpdate && !isRepeated ? new OptimisticLayer(this.#identity, optimisticUpdate) : undefined;
       this.#mutations.add({
         record: {
           call,
@@ -442,6 +442,7 @@ export class ReadsetClient {
   /** Once the user is known, ends the requests of other users, and restores that user's mutations. */
   #selectRequests(tokenKey?: string): void {
     if (this.#identity.key === undefined || this.#state.status === "closed") return;
+    this.#registry.removeForeignLayers(this.#identity);
     this.#queries.rejectAll(createIdentityChangeError(), this.#identity);
     for (const [lifetime, identity] of this.#actions) {
       if (!isSameUser(identity, this.#identity)) lifetime.abort(createIdentityChangeError());

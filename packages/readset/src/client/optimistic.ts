@@ -1,4 +1,5 @@
 import { callIsolated } from "./errors.js";
+import type { Identity } from "./identity.js";
 import type { Call } from "./protocol.js";
 import type { Snapshot, Stream } from "./stream.js";
 import { getFunctionName, type ArgsOf, type QueryReference, type ResultOf } from "./types.js";
@@ -35,7 +36,10 @@ export class OptimisticLayer {
   commitTimestamp = Infinity;
   readonly #updates: { functionName: string; update: Update }[] = [];
 
-  constructor(describe: (store: OptimisticStore) => void) {
+  constructor(
+    readonly identity: Identity,
+    describe: (store: OptimisticStore) => void,
+  ) {
     describe({
       updateQuery: (query, update) => {
         this.#updates.push({ functionName: getFunctionName(query), update: update as Update });

@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { ReadsetError } from "./errors.js";
+import { isSameUser, type Identity } from "./identity.js";
 import type { OptimisticLayer } from "./optimistic.js";
 import { copyCalls, MAX_GROUP_SIZE, MAX_MIN_INTERVAL_MS, type AddressedLine, type Call } from "./protocol.js";
 import type { ResultStore } from "./result-store.js";
@@ -162,6 +163,14 @@ export class SubscriptionRegistry {
   addLayer(layer: OptimisticLayer): void {
     this.#layers.push(layer);
     this.#refreshViews(this.#listViews(layer));
+  }
+
+  /**
+   * A layer can outlast its user, while its record is being removed or after its commit. No view shows such a layer yet,
+   * since `clearResults` has preceded this call.
+   */
+  removeForeignLayers(identity: Identity): void {
+    this.#layers = this.#layers.filter((layer) => isSameUser(layer.identity, identity));
   }
 
   /** Called before a snapshot may include the layer's mutation. Only the first call has an effect. */
