@@ -34,18 +34,25 @@ type pendingUpdate struct {
 }
 
 // queueCallback requires the mutex.
-func (c *Client) queueCallback(next callback) {
-	c.callbacks.Push(next)
-	if !c.callbacks.isRunning {
-		c.callbacks.isRunning = true
-		go c.runCallbacks()
+func (c *Client) queueCallback(next callback) { c.pushCallback(&c.callbacks, next) }
+
+// queueRetryDecision runs decide apart from the other callbacks, one of which may be waiting for the call. It requires the mutex.
+func (c *Client) queueRetryDecision(decide func()) {
+	c.pushCallback(&c.retryDecisions, callback{run: decide})
+}
+
+func (c *Client) pushCallback(queue *callbackQueue, next callback) {
+	queue.Push(next)
+	if !queue.isRunning {
+		queue.isRunning = true
+		go c.runCallbacks(queue)
 	}
 }
 
-func (c *Client) runCallbacks() {
+func (c *Client) runCallbacks(queue *callbackQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for queue := &c.callbacks; queue.GetLength() > 0; {
+	for queue.GetLength() > 0 {
 		now := c.clock.readMillis()
 		if late := queue.findExpired(now); late != nil {
 			late.deliverUpdate(late.newStaleUpdate())
@@ -61,7 +68,7 @@ func (c *Client) runCallbacks() {
 		next.run()
 		c.mutex.Lock()
 	}
-	c.callbacks.isRunning = false
+	queue.isRunning = false
 }
 
 // findExpired returns a subscription that has become stale while its update waits, or nil. Such updates expire in the order of

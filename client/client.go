@@ -63,7 +63,8 @@ type Options struct {
 	OnRetry func(functionName string, cause *Error)
 	// ShouldRetry decides whether a refused query or mutation is retried, so that an application can
 	// shed load. It also gets each new call that would wait behind refused ones, with their error. Nil
-	// means always. A mutation that may have committed is retried without asking.
+	// means always. A mutation that may have committed is retried without asking. Its calls run one
+	// at a time, but may run beside the other callbacks.
 	ShouldRetry func(functionName string, cause *Error) bool
 	// TLSConfig configures https URLs. Nil means the system's roots.
 	TLSConfig *tls.Config
@@ -88,6 +89,7 @@ type Client struct {
 	clock           leaseClock
 	activity        activity
 	callbacks       callbackQueue
+	retryDecisions  callbackQueue // that may call Options.ShouldRetry
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request

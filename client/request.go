@@ -166,7 +166,7 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 		pending.isInDoubt = pending.isInDoubt || failure.Code == errorcode.OutcomeUnknown
 		pending.isRefused, pending.lastError = true, failure
 		isInDoubt := pending.isInDoubt
-		c.queueCallback(callback{run: func() { c.retryRequest(pending, failure, isInDoubt) }})
+		c.queueRetryDecision(func() { c.retryRequest(pending, failure, isInDoubt) })
 		return
 	}
 	switch {
@@ -191,20 +191,18 @@ func (c *Client) finishRequest(pending *request, result Result, err error) {
 
 // retryRequest schedules another attempt, unless Options.ShouldRetry declines.
 func (c *Client) retryRequest(pending *request, cause *Error, isInDoubt bool) {
-	if !isInDoubt && c.options.ShouldRetry != nil && !c.options.ShouldRetry(pending.line.Function, cause) {
-		c.mutex.Lock()
-		isRemoved := c.removeRequest(pending)
-		c.mutex.Unlock()
-		if isRemoved {
-			pending.onDone(Result{}, pending.describeAbort(cause))
+	isDeclined := !isInDoubt && c.options.ShouldRetry != nil && !c.options.ShouldRetry(pending.line.Function, cause)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isDeclined {
+		if c.requests[pending.line.ID] == pending {
+			c.finishRequest(pending, Result{}, pending.describeAbort(cause))
 		}
 		return
 	}
 	if c.options.OnRetry != nil {
-		c.options.OnRetry(pending.line.Function, cause)
+		c.queueCallback(callback{run: func() { c.options.OnRetry(pending.line.Function, cause) }})
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	pending.isRefused = false
 	pending.failureCount++
 	delay := getRetryDelay(cause, pending.failureCount)

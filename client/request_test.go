@@ -152,6 +152,29 @@ func TestBlockingCallDoesNotWaitForCallbacks(t *testing.T) {
 	})
 }
 
+func TestRetryDoesNotWaitForCallbacks(t *testing.T) {
+	for _, shouldRetry := range []func(string, *Error) bool{nil, func(string, *Error) bool { return true }} {
+		runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+			unblocked := make(chan struct{})
+			defer close(unblocked)
+			m.connect(Options{URLs: testURLs[:1], ShouldRetry: shouldRetry, OnRetry: func(string, *Error) {}})
+			m.client.MutateAsync(context.Background(), "m:first", nil, func(Result, error) { <-unblocked })
+			m.advanceTime(0)
+			m.answerRequests(refuseNone)
+			done := make(chan error, 1)
+			go func() {
+				_, err := m.client.Mutate(context.Background(), "m:second", nil)
+				done <- err
+			}()
+			m.advanceTime(0)
+			m.answerRequests(refuseAll)
+			m.advanceTime(testRetryDelay + retryGrid)
+			require.Equal(m.t, 1, m.answerRequests(refuseNone))
+			require.NoError(m.t, <-done)
+		})
+	}
+}
+
 // lateFailingSocket delays the end of the client's reader, as a busy machine does.
 type lateFailingSocket struct {
 	net.Conn

@@ -61,7 +61,7 @@ func (c *Client) acquireSlot(pending *request) bool {
 		pending.waitingElement = window.waiting.PushBack(pending)
 		if pending.failureCount == 0 && c.options.ShouldRetry != nil {
 			refusal := window.lastRefusal
-			c.queueCallback(callback{run: func() { c.shedWaitingRequest(pending, refusal) }})
+			c.queueRetryDecision(func() { c.shedWaitingRequest(pending, refusal) })
 		}
 	}
 	return pending.hasSlot
@@ -73,10 +73,9 @@ func (c *Client) shedWaitingRequest(pending *request, refusal *Error) {
 		return
 	}
 	c.mutex.Lock()
-	isRemoved := pending.waitingElement != nil && !pending.isInDoubt && c.removeRequest(pending)
-	c.mutex.Unlock()
-	if isRemoved {
-		pending.onDone(Result{}, pending.describeAbort(refusal))
+	defer c.mutex.Unlock()
+	if pending.waitingElement != nil && !pending.isInDoubt {
+		c.finishRequest(pending, Result{}, pending.describeAbort(refusal))
 	}
 }
 

@@ -6,3 +6,6 @@
 - **Result:** In one run, every call had its answer or refusal within 0.13 s, and no action failed. The worst event stream took 2.2 s, since nginx may choose the same server several times.
 - **Cost:** A server cannot tell its isolation from an outage of all storage nodes. With several servers, HTTP callers then get retryable errors at once, where they waited for up to 10 s. A single server still waits.
 - **Tests:** `internal/server/gateway/isolation_test.go`.
+
+A second test showed that an `EventSource` on such a server never got `stale`, since each stream ended before that notice was due. A server that ends a stream to move it now sends `stale` first
+(`TestUnavailableServerEndsStreamsWithLongLeases`).

@@ -197,7 +197,9 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		case <-heartbeat.C:
 			events, e.lease.isRenewalDue = []byte(": heartbeat\n\n"), true
 		case <-moved:
-			_ = writeWithTimeout(writer, []byte(retryEvent), timeouts.Write) // the stream ends in any case
+			// The next server may be the same, or refuse the stream too.
+			events = append(appendEvent(nil, &protocol.Response{Type: protocol.TypeStale}), retryEvent...)
+			_ = writeWithTimeout(writer, events, timeouts.Write) // the stream ends in any case
 			return
 		case <-draining:
 			draining, drained = nil, time.After(rand.N(timeouts.DrainGrace/2))

@@ -41,7 +41,11 @@ func TestUnavailableServerEndsStreamsWithLongLeases(t *testing.T) {
 			readEvent := s.openEventsAt("/v1/subscribe?function=keys:get&maxStalenessMs=3600000")
 			require.Equal(t, protocol.TypeResult, readEvent().Type)
 			makeUnavailable(s)
-			waitUntil(t, func() bool { return readEvent().Type == "" })
+			var lastType string
+			for event := readEvent(); event.Type != ""; event = readEvent() {
+				lastType = event.Type
+			}
+			require.Equal(t, protocol.TypeStale, lastType)
 			s.waitForUsage(usage{})
 		})
 	}
