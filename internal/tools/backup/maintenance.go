@@ -81,21 +81,30 @@ func (b *continuousBackup) newOtherClusterError() error {
 	return fmt.Errorf("%v holds the continuous backup of another cluster; choose a new location", b.location)
 }
 
+// maxMarkerCreationTime is how long an empty marker counts as one that another backup is writing, and not as an interrupted one.
+const maxMarkerCreationTime = 2 * time.Second
+
 // claimLocation creates the marker, or checks it.
 func (b *continuousBackup) claimLocation(ctx context.Context) error {
 	marker := fmt.Appendf(nil, "{\"clusterId\":\"%016x\"}\n", b.identity.ClusterID)
-	existing, err := b.location.readFile(ctx, archiveMarkerName, maxManifestBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(b.location.removeEmptyFile(archiveMarkerName), b.location.createFile(ctx, archiveMarkerName, marker))
-		if !errors.Is(err, fs.ErrExist) {
+	for startTime := time.Now(); ctx.Err() == nil; time.Sleep(retryDelay) {
+		existing, err := b.location.readFile(ctx, archiveMarkerName, maxManifestBytes)
+		if err == nil && !bytes.Equal(existing, marker) {
+			return b.newOtherClusterError()
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		existing, err = b.location.readFile(ctx, archiveMarkerName, maxManifestBytes)
+		if time.Since(startTime) > maxMarkerCreationTime {
+			if err := b.location.removeEmptyFile(archiveMarkerName); err != nil {
+				return err
+			}
+		}
+		if err := b.location.createFile(ctx, archiveMarkerName, marker); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
-	if err == nil && !bytes.Equal(existing, marker) {
-		return b.newOtherClusterError()
-	}
-	return err
+	return context.Cause(ctx)
 }
 
 // maintainArchive removes what is beyond Retention, and takes a full backup if the newest is old or cannot be restored up to the end of the log.
