@@ -16,7 +16,7 @@ import (
 
 func TestFunctionLookupIsRetryableWhileTheCatalogCannotBeRead(t *testing.T) {
 	store := kvtest.NewStore(host.NewSystem())
-	require.NoError(t, store.ActivateCatalog(0, 1, time.Minute)) // storage does not return its record
+	require.NoError(t, store.ActivateCatalog(0, 1, 0, time.Minute)) // storage does not return its record
 	s := &Server{config: Config{Store: store}, catalog: catalog.New(catalog.Config{Store: store, Logger: slog.New(slog.DiscardHandler)})}
 	defer s.catalog.Close()
 	_, err := s.findFunction("loads:list", false)

@@ -288,9 +288,9 @@ type hookedStore struct {
 	beforeActivation func()
 }
 
-func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
 	s.beforeActivation()
-	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
 }
 
 func TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt(t *testing.T) {

@@ -47,8 +47,9 @@ type Store interface {
 	// Reservations prevent starvation; safety never needs them.
 	Reserve(transaction *Transaction, duration, timeout time.Duration) (Timestamp, error)
 	// ActivateCatalog makes version the catalog version of all later stamps, or returns
-	// ErrCatalogChanged if the current one is neither expectedVersion nor version.
-	ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error
+	// ErrCatalogChanged if the current one is neither expectedVersion nor version. Until the next activation, storage keeps
+	// all that a read at retainedTimestamp needs, unless that is 0.
+	ActivateCatalog(expectedVersion, version uint64, retainedTimestamp Timestamp, timeout time.Duration) error
 	// Follow reports every commit above from to observer, one update at a time. All observers share one feed, and are called
 	// one after another, so none may block for long. The feed starts at the first from other than 0. If from is 0, or the feed
 	// has passed it, the first update may reset the whole key space.

@@ -80,8 +80,8 @@ func (a *admin) changeSystemState(change *wire.SystemRequest, timeout time.Durat
 }
 
 // ActivateCatalog implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
-func (a *admin) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
-	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, IsExplicit: true}
+func (a *admin) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, RetainedTimestamp: retainedTimestamp, IsExplicit: true}
 	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
 }
 

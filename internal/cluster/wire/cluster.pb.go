@@ -831,9 +831,10 @@ type ActivateCatalog struct {
 	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender activates only for a deploy or a restore. Storage refuses other senders: a Go server of an earlier release
 	// activates its version by starting.
-	IsExplicit    bool `protobuf:"varint,3,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExplicit        bool   `protobuf:"varint,3,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
+	RetainedTimestamp uint64 `protobuf:"varint,4,opt,name=retained_timestamp,json=retainedTimestamp,proto3" json:"retained_timestamp,omitempty"` // see kv.Store.ActivateCatalog; 0 below the cluster version LifetimeExtensions
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ActivateCatalog) Reset() {
@@ -885,6 +886,13 @@ func (x *ActivateCatalog) GetIsExplicit() bool {
 		return x.IsExplicit
 	}
 	return false
+}
+
+func (x *ActivateCatalog) GetRetainedTimestamp() uint64 {
+	if x != nil {
+		return x.RetainedTimestamp
+	}
+	return 0
 }
 
 // Split asks a leader to start a new region at each of keys, which ascend and lie inside its
@@ -1999,12 +2007,13 @@ const file_cluster_proto_rawDesc = "" +
 	"guardClock\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
-	"\x1a_max_legacy_request_millis\"w\n" +
+	"\x1a_max_legacy_request_millis\"\xa6\x01\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_explicit\x18\x03 \x01(\bR\n" +
-	"isExplicit\"U\n" +
+	"isExplicit\x12-\n" +
+	"\x12retained_timestamp\x18\x04 \x01(\x04R\x11retainedTimestamp\"U\n" +
 	"\x05Split\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +

@@ -273,6 +273,7 @@ func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	r.ExpectedVersion = m.ExpectedVersion
 	r.Version = m.Version
 	r.IsExplicit = m.IsExplicit
+	r.RetainedTimestamp = m.RetainedTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1266,6 +1267,11 @@ func (m *ActivateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedTimestamp))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsExplicit {
 		i--
@@ -2578,6 +2584,9 @@ func (m *ActivateCatalog) SizeVT() (n int) {
 	}
 	if m.IsExplicit {
 		n += 2
+	}
+	if m.RetainedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4335,6 +4344,25 @@ func (m *ActivateCatalog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExplicit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedTimestamp", wireType)
+			}
+			m.RetainedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

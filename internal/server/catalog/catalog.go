@@ -19,7 +19,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -69,9 +68,6 @@ type Catalog struct {
 
 	changeMutex sync.Mutex // lets one task at a time advance a schema change
 	stall       stallTimer // guarded by changeMutex
-	// protectionTime is when this server last protected the rows of the rewrite from protectedVersion. changeMutex guards both.
-	protectionTime   time.Time
-	protectedVersion uint64
 
 	stop       context.CancelFunc
 	maintainer sync.WaitGroup
@@ -352,7 +348,7 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return 0, err
 	}
-	return version, c.Store.ActivateCatalog(base.version, version, storageTimeout)
+	return version, c.Store.ActivateCatalog(base.version, version, next.StaleExpiries.getFirstExtensionTime(), storageTimeout)
 }
 
 func (r record) assignIDs(version uint64) record {

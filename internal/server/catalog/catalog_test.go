@@ -274,9 +274,9 @@ type hookedStore struct {
 	beforeActivation func()
 }
 
-func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
 	s.beforeActivation()
-	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
 }
 
 func TestViolatingWriteAndSchemaNeverBothSucceed(t *testing.T) {
@@ -332,7 +332,7 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 func TestNewerRecordFormatIsRefused(t *testing.T) {
 	c := newUnauditedCluster(t)
 	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":99,"active":[]}`)})
-	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(t, c.store.ActivateCatalog(0, 1, 0, catalogtest.Timeout))
 	_, err := c.startNode().Call("items:version", "")
 	require.ErrorContains(t, err, "format version 99")
 }

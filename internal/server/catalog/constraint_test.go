@@ -68,7 +68,7 @@ func (c *cluster) writeFormatVersion1Release() []value.Value {
 			{"name":"id","validator":{"type":"integer"}},{"name":"value","validator":{"type":"string"}}]},
 			"primaryId":1,"indexIds":[],"columns":["id","value"]}],"lastIndexId":1},
 		"go":{"version":"1+00000000","tables":["items"],"functions":["items:put","items:version"]}}}`)})
-	require.NoError(c, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(c, c.store.ActivateCatalog(0, 1, 0, catalogtest.Timeout))
 	return fields
 }
 

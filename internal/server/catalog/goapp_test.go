@@ -246,7 +246,7 @@ func (c *cluster) writeOpaqueRelease(text string) {
 		"go":{"version":"1+00000000","tables":["items"],"functions":["items:put"],"signatures":[{"name":"items:put","isMutation":true,
 			"arguments":{"type":"object","fields":[{"name":"Rows","validator":{"type":"array","element":{"type":"object","fields":[
 				{"name":"id","validator":{"type":"integer"}},{"name":"value","validator":{"type":"any"}}]}}}]}}]}}}`)})
-	require.NoError(c, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(c, c.store.ActivateCatalog(0, 1, 0, catalogtest.Timeout))
 }
 
 func TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade(t *testing.T) {

@@ -145,7 +145,7 @@ func TestRecordOfAKilledPausedUpgradeOpens(t *testing.T) {
 	c := newCluster(t)
 	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(
 		`{"formatVersion":3,"unpausedFormatVersion":2,"pauseOwner":"2+0 --allow-breaking=false","active":{"id":1,"go":{"version":"1+0","signatures":[]}}}`)})
-	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(t, c.store.ActivateCatalog(0, 1, 0, catalogtest.Timeout))
 	_, err := c.startNode().Call("items:missing", "")
 	require.ErrorContains(t, err, "does not exist")
 	require.NoError(t, c.mustDeployApp(&readset.App{Version: "3"}, false).CheckReady())
@@ -155,7 +155,7 @@ func TestUnchangedAppVersionReplacesTheServersOfAnEarlierRelease(t *testing.T) {
 	const legacyVersion = `"1+70fe0cbe"` // what release 9c81c87 derives from this app
 	c := newCluster(t)
 	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":2,"active":{"id":1,"go":{"version":` + legacyVersion + `}}}`)})
-	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(t, c.store.ActivateCatalog(0, 1, 0, catalogtest.Timeout))
 	node := c.startGoNode(&readset.App{Version: "1"})
 	require.ErrorContains(t, node.CheckReady(), "the cluster runs Go app version "+legacyVersion)
 	require.NoError(t, node.DeployGoApp(t.Context(), false))

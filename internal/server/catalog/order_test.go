@@ -42,12 +42,12 @@ type replyLosingStore struct {
 	duringOutage func()
 }
 
-func (s *replyLosingStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
-	if s.duringOutage != nil && s.Store.ActivateCatalog(expectedVersion, version, timeout) == nil {
+func (s *replyLosingStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	if s.duringOutage != nil && s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout) == nil {
 		s.duringOutage()
 		s.duringOutage = nil
 	}
-	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
 }
 
 func TestDeployWhoseReplyIsLostTakesEffectOnce(t *testing.T) {

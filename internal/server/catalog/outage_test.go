@@ -105,9 +105,9 @@ type failingStore struct {
 	failureCount       atomic.Int32
 }
 
-func (s *failingStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+func (s *failingStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
 	s.isLost.Store(true)
-	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
 }
 
 func (s *failingStore) isUnavailable(key []byte) bool {

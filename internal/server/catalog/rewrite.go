@@ -9,9 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
@@ -19,13 +17,8 @@ import (
 
 // Each row is stored with its expiry, and is live at least until then. So only an active schema may determine it: a deploy that changes
 // a lifetime writes no expiry until its activation, after which a rewrite gives each row the new lifetime. Meanwhile the cache and exports
-// apply schema.Table.ComputeExtendedExpiry. A backfill waits for the end of a rewrite, and so sees every row that the active schema has.
-
-const (
-	// rowProtectionLifetime is how long storage keeps the rows that await a longer lifetime while no server rewrites them.
-	rowProtectionLifetime      = time.Hour
-	rowProtectionRenewInterval = time.Minute
-)
+// apply schema.Table.ComputeExtendedExpiry, and storage keeps the expired rows, since each catalog version of the rewrite retains its
+// first extension time. A backfill waits for the end of a rewrite, and so sees every row that the active schema has.
 
 // staleExpiries lists the tables in which some rows are stored with another expiry than the active schema gives, or whose unique
 // indexes have yet to be verified.
@@ -127,10 +120,6 @@ func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progr
 		tables: slices.DeleteFunc(slices.Clone(current.schema.Tables), func(table *schema.Table) bool { return !table.HasStaleExpiries }),
 	}
 	err = step.run()
-	// A server that only watches could renew the protection after the owner has ended it.
-	if !errors.Is(err, errMustWait) && !errors.Is(err, errBackfillEnded) && !errors.Is(err, kv.ErrCatalogChanged) {
-		err = errors.Join(err, c.renewRowProtection(stale))
-	}
 	switch {
 	case err == nil || errors.Is(err, errMustWait):
 		progress := step.describeProgress()
@@ -140,37 +129,8 @@ func (c *Catalog) advanceRewrite(ctx context.Context, current *program) (_ Progr
 		next := *current.record
 		next.endsRewrite, next.Duplicates = true, step.progress.Duplicates
 		_, err = c.publish(ctx, current, next, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) { return []kv.Pair{{Key: step.progressKey}}, nil })
-		if err == nil {
-			err = c.protectExpiredRows(stale, 0)
-		}
 	}
 	return Progress{}, err == nil, err
-}
-
-// renewRowProtection calls protectExpiredRows unless this server has done so recently.
-func (c *Catalog) renewRowProtection(stale *staleExpiries) error {
-	if stale.StartVersion == c.protectedVersion && time.Since(c.protectionTime) < rowProtectionRenewInterval {
-		return nil
-	}
-	err := c.protectExpiredRows(stale, rowProtectionLifetime)
-	if err == nil {
-		c.protectedVersion, c.protectionTime = stale.StartVersion, time.Now()
-	}
-	return err
-}
-
-// protectExpiredRows keeps storage, for duration, from removing the rows that expire before the rewrite of stale has extended them.
-func (c *Catalog) protectExpiredRows(stale *staleExpiries, duration time.Duration) error {
-	protector, isProtector := c.Store.(changelog.Protector)
-	timestamp := stale.getFirstExtensionTime()
-	if !isProtector || timestamp == 0 {
-		return nil
-	}
-	protection := &wire.SnapshotProtection{Id: timestamp}
-	if duration > 0 {
-		protection.Timestamp, protection.Expiry = timestamp, c.Store.GetNewestStamp().Timestamp+kv.Timestamp(duration.Microseconds())
-	}
-	return protector.SetSnapshotProtection(protection, storageTimeout)
 }
 
 // awaitRewrite is the step of a rollout after the activation of another lifetime.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/function"
@@ -125,33 +125,33 @@ func TestReadAheadFromAnotherKeyHidesNoRowThatAwaitsALongerLifetime(t *testing.T
 	}))
 }
 
-// protectingStore records the protections that have not been released.
-type protectingStore struct {
+// retainingStore records the timestamp that each catalog version retains.
+type retainingStore struct {
 	kv.Store
-	protections map[uint64]*wire.SnapshotProtection
+	retainedTimestamps *sync.Map
 }
 
-func (s protectingStore) SetSnapshotProtection(protection *wire.SnapshotProtection, _ time.Duration) error {
-	s.protections[protection.Id] = protection
-	if protection.Expiry == 0 {
-		delete(s.protections, protection.Id)
-	}
-	return nil
+func (s retainingStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	s.retainedTimestamps.Store(version, retainedTimestamp)
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
+}
+
+func (s retainingStore) getRetainedTimestamp() any {
+	timestamp, _ := s.retainedTimestamps.Load(s.GetNewestStamp().CatalogVersion)
+	return timestamp
 }
 
 func TestStorageKeepsExpiredRowsUntilTheirRewriteEnds(t *testing.T) {
 	c := startOfferCluster(t, "1h")
 	c.mustPutOffers(0, 600, 0)
 	c.Close()
-	store := protectingStore{c.store, map[uint64]*wire.SnapshotProtection{}}
+	store := retainingStore{c.store, &sync.Map{}}
 	c.Node = catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadOfferApp})
 	require.NoError(t, c.deployWithHook("3h", func() {
-		require.Len(t, store.protections, 1)
-		for _, protection := range store.protections {
-			require.Equal(t, c.getOffersTable().ExtensionTime, protection.Timestamp)
-		}
+		require.NotZero(t, c.getOffersTable().ExtensionTime)
+		require.Equal(t, c.getOffersTable().ExtensionTime, store.getRetainedTimestamp())
 	}))
-	require.Empty(t, store.protections)
+	require.Equal(t, kv.Timestamp(0), store.getRetainedTimestamp())
 }
 
 func TestRefusedLongerLifetimeNeverTakesEffect(t *testing.T) {

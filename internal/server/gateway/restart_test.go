@@ -16,7 +16,7 @@ func TestResumedSubscriptionWaitsForItsRemovedFunction(t *testing.T) {
 	s := startServer(t, newStore())
 	deployProgram := func(version uint64, deployed functiontest.Program) {
 		s.catalog.SetProgram(version, deployed)
-		require.NoError(t, s.store.ActivateCatalog(version-1, version, testTimeout))
+		require.NoError(t, s.store.ActivateCatalog(version-1, version, 0, testTimeout))
 	}
 	// skipUntil requires that no subscription ends meanwhile.
 	skipUntil := func(socket *rawSocket, responseType string) protocol.Response {

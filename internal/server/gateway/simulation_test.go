@@ -143,7 +143,7 @@ func runSimulation(t *testing.T, test func(t *testing.T, s *simulation)) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &simulation{t: t, store: newStore()}
-				require.NoError(t, s.store.ActivateCatalog(0, 1, time.Second)) // servers store leases only once an app is deployed
+				require.NoError(t, s.store.ActivateCatalog(0, 1, 0, time.Second)) // servers store leases only once an app is deployed
 				for range simulatedServerCount {
 					s.startServer()
 				}

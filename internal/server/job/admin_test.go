@@ -55,7 +55,7 @@ func TestJobCommandsAreRefusedDuringARestore(t *testing.T) {
 	c := newCluster(t)
 	runner, id := c.newIdleRunner(c.store), c.scheduleInAnHour()
 	version := c.store.GetNewestStamp().CatalogVersion
-	require.NoError(t, c.store.ActivateCatalog(version, version|kv.RestoringFlag, catalogtest.Timeout))
+	require.NoError(t, c.store.ActivateCatalog(version, version|kv.RestoringFlag, 0, catalogtest.Timeout))
 	for _, err := range []error{runner.CancelJob(id), runner.RetryJob(id), runner.VisitJobs(job.Filter{}, func(*jobstore.Job) bool { return true })} {
 		require.ErrorContains(t, err, "unfinished restore")
 	}

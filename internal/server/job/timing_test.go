@@ -476,7 +476,7 @@ func (f *fixture) declareRecurringJobs(intervals map[string]time.Duration) {
 	f.app.declarations.Store(&declarations)
 	at, err := f.store.GetFreshStamp(0)
 	require.NoError(f, err)
-	require.NoError(f, f.store.ActivateCatalog(at.CatalogVersion, at.Timestamp, 0))
+	require.NoError(f, f.store.ActivateCatalog(at.CatalogVersion, at.Timestamp, 0, 0))
 }
 
 func (f *fixture) declareRecurringJob(interval time.Duration) {

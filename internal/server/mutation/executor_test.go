@@ -458,7 +458,7 @@ func TestDeployDuringAMutationRunsTheNewCode(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.catalog.SetProgram(1, functiontest.Program{"increment": newMutation(func(string) (string, string) { return "", "new" })})
 		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
-			assert.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+			assert.NoError(t, f.store.ActivateCatalog(0, 1, 0, testTimeout))
 			return commit()
 		}
 		f.requireValue(t, newRequest("increment", "a"), "new")
@@ -477,7 +477,7 @@ func TestRetryFindsItsReplyAfterADeployThatRefusesTheCall(t *testing.T) {
 			request := newRequest("increment", "a")
 			first := f.requireValue(t, request, "1")
 			f.catalog.SetProgram(1, program)
-			require.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+			require.NoError(t, f.store.ActivateCatalog(0, 1, 0, testTimeout))
 			require.Equal(t, first, f.requireValue(t, request, "1"))
 
 			request.Arguments = []byte(`"b"`)
@@ -504,7 +504,7 @@ func TestStaleSnapshotNeverPrecedesItsCatalogVersion(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		beforeDeploy, err := f.store.GetFreshStamp(testTimeout)
 		require.NoError(t, err)
-		require.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+		require.NoError(t, f.store.ActivateCatalog(0, 1, 0, testTimeout))
 		f.catalog.SetProgram(1, newProgram())
 		f.store.onRead = func(at kv.Stamp) {
 			assert.EqualValues(t, 1, at.CatalogVersion)

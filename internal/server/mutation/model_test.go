@@ -266,7 +266,7 @@ func (m *model) deploy(version uint64) {
 		seed, _ := strconv.ParseUint(string(call.Arguments), 10, 64)
 		return runModelProgram(seed, version, call.Snapshot)
 	}}})
-	require.NoError(m.t, m.store.ActivateCatalog(version-1, version, 0))
+	require.NoError(m.t, m.store.ActivateCatalog(version-1, version, 0, 0))
 }
 
 // startCall sends a new request, or retries an earlier one, which may be in progress.

@@ -39,7 +39,7 @@ func TestNewSubscriberSkipsTheFailureOfAnOlderRun(t *testing.T) {
 		"a commit repairs the data": {func(f *fixture) { f.write("a", "1") }, "1"},
 		"a deploy repairs the code": {func(f *fixture) {
 			f.catalog.SetProgram(1, functiontest.Program{"follow": {Body: getValue}})
-			require.NoError(f.t, f.store.ActivateCatalog(0, 1, time.Second))
+			require.NoError(f.t, f.store.ActivateCatalog(0, 1, 0, time.Second))
 		}, "cycle"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -229,7 +229,7 @@ func (f *fixture) startSubscription(request Request) *recorder {
 
 func (f *fixture) deploy(version uint64, program functiontest.Program) {
 	f.catalog.SetProgram(version, program)
-	require.NoError(f.t, f.store.ActivateCatalog(version-1, version, time.Second))
+	require.NoError(f.t, f.store.ActivateCatalog(version-1, version, 0, time.Second))
 	sleepFor(time.Second)
 }
 

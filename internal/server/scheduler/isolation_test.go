@@ -528,7 +528,7 @@ func TestDeployDuringARunIsPushedOrReportedAsStaleWithinTheDeadline(t *testing.T
 					program := maps.Clone(f.program)
 					program["slow"] = &functiontest.Function{CodeVersion: version + 1, Body: f.program["slow"].Body}
 					f.catalog.SetProgram(version+1, program)
-					require.NoError(t, f.store.ActivateCatalog(version, version+1, time.Second))
+					require.NoError(t, f.store.ActivateCatalog(version, version+1, 0, time.Second))
 					sleepFor(900 * time.Millisecond)
 				}
 				sleepFor(time.Until(deadline))

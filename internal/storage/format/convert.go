@@ -137,7 +137,9 @@ func NewSystemChange(request *wire.SystemRequest) *SystemChange {
 		stored.Change = &SystemChange_AllocateRegionIds{change.AllocateRegionIds}
 	case *wire.SystemRequest_ActivateCatalog:
 		activation := change.ActivateCatalog
-		stored.Change = &SystemChange_ActivateCatalog{&ActivateCatalog{ExpectedVersion: activation.GetExpectedVersion(), Version: activation.GetVersion()}}
+		stored.Change = &SystemChange_ActivateCatalog{&ActivateCatalog{
+			ExpectedVersion: activation.GetExpectedVersion(), Version: activation.GetVersion(), RetainedTimestamp: activation.GetRetainedTimestamp(),
+		}}
 	case *wire.SystemRequest_ProtectSnapshot:
 		stored.Change = &SystemChange_ProtectSnapshot{newSnapshotProtection(change.ProtectSnapshot)}
 	case *wire.SystemRequest_SkipToTimestamp:

@@ -3332,11 +3332,12 @@ func (x *OracleTerm) GetFloor() uint64 {
 }
 
 type ActivateCatalog struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ExpectedVersion   uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	Version           uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	RetainedTimestamp uint64                 `protobuf:"varint,4,opt,name=retained_timestamp,json=retainedTimestamp,proto3" json:"retained_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ActivateCatalog) Reset() {
@@ -3379,6 +3380,13 @@ func (x *ActivateCatalog) GetExpectedVersion() uint64 {
 func (x *ActivateCatalog) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ActivateCatalog) GetRetainedTimestamp() uint64 {
+	if x != nil {
+		return x.RetainedTimestamp
 	}
 	return 0
 }
@@ -3536,6 +3544,7 @@ type SystemState struct {
 	ActiveVersion       uint32                 `protobuf:"varint,11,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"` // see wire.ClusterInfo
 	RequiredVersion     uint32                 `protobuf:"varint,12,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	OracleTerms         []*OracleTerm          `protobuf:"bytes,13,rep,name=oracle_terms,json=oracleTerms,proto3" json:"oracle_terms,omitempty"`
+	RetainedTimestamp   uint64                 `protobuf:"varint,14,opt,name=retained_timestamp,json=retainedTimestamp,proto3" json:"retained_timestamp,omitempty"` // of the ActivateCatalog that set catalog_version
 	IsClockGuarded      bool                   `protobuf:"varint,30,opt,name=is_clock_guarded,json=isClockGuarded,proto3" json:"is_clock_guarded,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3660,6 +3669,13 @@ func (x *SystemState) GetOracleTerms() []*OracleTerm {
 		return x.OracleTerms
 	}
 	return nil
+}
+
+func (x *SystemState) GetRetainedTimestamp() uint64 {
+	if x != nil {
+		return x.RetainedTimestamp
+	}
+	return 0
 }
 
 func (x *SystemState) GetIsClockGuarded() bool {
@@ -4413,10 +4429,11 @@ const file_format_proto_rawDesc = "" +
 	"\n" +
 	"OracleTerm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x04R\x05floor\"V\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"\x85\x01\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbd\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
+	"\x12retained_timestamp\x18\x04 \x01(\x04R\x11retainedTimestamp\"\xbd\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4427,7 +4444,7 @@ const file_format_proto_rawDesc = "" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xe1\x04\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x90\x05\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -4444,7 +4461,8 @@ const file_format_proto_rawDesc = "" +
 	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x12%\n" +
 	"\x0eactive_version\x18\v \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\f \x01(\rR\x0frequiredVersion\x12=\n" +
-	"\foracle_terms\x18\r \x03(\v2\x1a.readset.format.OracleTermR\voracleTerms\x12(\n" +
+	"\foracle_terms\x18\r \x03(\v2\x1a.readset.format.OracleTermR\voracleTerms\x12-\n" +
+	"\x12retained_timestamp\x18\x0e \x01(\x04R\x11retainedTimestamp\x12(\n" +
 	"\x10is_clock_guarded\x18\x1e \x01(\bR\x0eisClockGuarded\"\xc7\x05\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +

@@ -1257,6 +1257,7 @@ func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	r := new(ActivateCatalog)
 	r.ExpectedVersion = m.ExpectedVersion
 	r.Version = m.Version
+	r.RetainedTimestamp = m.RetainedTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1326,6 +1327,7 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.NextRegionId = m.NextRegionId
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
+	r.RetainedTimestamp = m.RetainedTimestamp
 	r.IsClockGuarded = m.IsClockGuarded
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
@@ -4717,6 +4719,11 @@ func (m *ActivateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -4883,6 +4890,11 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.RetainedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedTimestamp))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.OracleTerms) > 0 {
 		for iNdEx := len(m.OracleTerms) - 1; iNdEx >= 0; iNdEx-- {
@@ -6775,6 +6787,9 @@ func (m *ActivateCatalog) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.RetainedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6878,6 +6893,9 @@ func (m *SystemState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RetainedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedTimestamp))
 	}
 	if m.IsClockGuarded {
 		n += 3
@@ -14585,6 +14603,25 @@ func (m *ActivateCatalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedTimestamp", wireType)
+			}
+			m.RetainedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15183,6 +15220,25 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedTimestamp", wireType)
+			}
+			m.RetainedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsClockGuarded", wireType)

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +44,14 @@ func setSnapshotProtection(system *format.SystemState, protection *format.Snapsh
 	}
 	system.SnapshotProtections = table
 	return nil
+}
+
+// listProtections returns the stored protections, and one without an expiry for the timestamp that the catalog version retains.
+func listProtections(system *format.SystemState) []*format.SnapshotProtection {
+	if system.RetainedTimestamp == 0 {
+		return system.SnapshotProtections
+	}
+	return append(slices.Clip(system.SnapshotProtections), &format.SnapshotProtection{Timestamp: system.RetainedTimestamp, Expiry: math.MaxUint64})
 }
 
 func newProtectionLimitFailure(limit int) *wire.Failure {

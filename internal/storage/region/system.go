@@ -30,7 +30,10 @@ func (s *State) ApplySystem(request *format.SystemChange) *wire.Failure {
 		if next.CatalogVersion != activation.GetExpectedVersion() && next.CatalogVersion != activation.GetVersion() {
 			return wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", next.CatalogVersion, activation.GetExpectedVersion())
 		}
-		next.CatalogVersion = activation.GetVersion()
+		if next.RetainedTimestamp != activation.GetRetainedTimestamp() {
+			next.Version++
+		}
+		next.CatalogVersion, next.RetainedTimestamp = activation.GetVersion(), activation.GetRetainedTimestamp()
 	default:
 		if failure := changeClusterInfo(next, request); failure != nil {
 			return failure
@@ -49,7 +52,7 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 	info := &format.ClusterInfo{
 		ClusterId: system.ClusterId, SystemTerm: term, Version: s.GetClusterInfoVersion(), SystemLeaderAddress: leaderAddress,
 		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
-		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
+		IsFormed: system.IsFormed, SnapshotProtections: listProtections(system), MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
 		ActiveVersion: system.ActiveVersion, RequiredVersion: system.RequiredVersion, IsClockGuarded: system.IsClockGuarded,
 		OracleTerms: system.OracleTerms,
 	}

@@ -43,7 +43,7 @@ func (c *testCluster) getFreshStamp() kv.Stamp {
 func TestBackupUnderLoadEqualsTheHistoryAtItsTimestamp(t *testing.T) {
 	t.Parallel()
 	source, directory := startCluster(t, localcluster.Options{}), t.TempDir()
-	require.NoError(t, source.client.ActivateCatalog(0, 42, testTimeout))
+	require.NoError(t, source.client.ActivateCatalog(0, 42, 0, testTimeout))
 	large := map[string]string{}
 	for index := range 20 { // more than one chunk
 		name := fmt.Sprint("large/", index)

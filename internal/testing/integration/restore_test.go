@@ -108,7 +108,7 @@ func startClusterWithVersion(t *testing.T, version clusterversion.Version) *test
 func TestBackupOfAnAppNeedsTheClusterVersionOfItsSource(t *testing.T) {
 	t.Parallel()
 	source, directory := startClusterWithVersion(t, clusterversion.Latest), t.TempDir()
-	require.NoError(t, source.client.ActivateCatalog(0, 1, testTimeout))
+	require.NoError(t, source.client.ActivateCatalog(0, 1, 0, testTimeout))
 	source.requireAdminCommand("backup", directory)
 	_, err := startClusterWithVersion(t, clusterversion.Latest-1).runAdminCommand("restore", directory)
 	require.ErrorContains(t, err, fmt.Sprint("the backup needs cluster version ", clusterversion.Latest))

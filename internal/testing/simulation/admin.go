@@ -161,7 +161,7 @@ func (w *world) drawNodes(count int) []*node {
 func (w *world) activateCatalog() {
 	version := uint64(len(w.history.Activations)) + 1
 	w.logger.Info("activate catalog", "version", version)
-	w.requireSuccess("activate a catalog", w.admin.ActivateCatalog(version-1, version, timeLimit))
+	w.requireSuccess("activate a catalog", w.admin.ActivateCatalog(version-1, version, 0, timeLimit))
 	w.history.Activations = append(w.history.Activations, history.Activation{Time: w.Now(), CatalogVersion: version})
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/keyspace"
 
 	"github.com/readset/readset/internal/base/host"
@@ -90,7 +91,7 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if err := options.verifyFull(ctx, point); err != nil {
 		return nil, err
 	}
-	if err := client.ActivateCatalog(start.CatalogVersion, r.version, r.getTimeout()); errors.Is(err, kv.ErrCatalogChanged) {
+	if err := client.ActivateCatalog(start.CatalogVersion, r.version, 0, r.getTimeout()); errors.Is(err, kv.ErrCatalogChanged) {
 		return nil, errNotEmpty
 	} else if err != nil {
 		return nil, err
@@ -207,8 +208,12 @@ func (r *restoration) finish(ctx context.Context, point *restorePoint) error {
 	if err != nil {
 		return err
 	}
+	var extensionTime kv.Timestamp // that of the manifest precedes the log
 	if manifest.HasLifetimes {
 		if err := r.client.GuardClock(r.getTimeout()); err != nil {
+			return err
+		}
+		if extensionTime, err = catalog.ReadExtensionTime(r.client, kv.Stamp{Timestamp: end.Timestamp, CatalogVersion: manifest.CatalogVersion}); err != nil {
 			return err
 		}
 	}
@@ -223,7 +228,7 @@ func (r *restoration) finish(ctx context.Context, point *restorePoint) error {
 	if err := r.writePairs(ctx, pairs); err != nil {
 		return err
 	}
-	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
+	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, extensionTime, r.getTimeout())
 }
 
 // protectState keeps the restored rows, also the expired ones, for duration from now. It replaces the protection of any earlier call or run.

@@ -296,7 +296,7 @@ func (*Store) Reserve(*kv.Transaction, time.Duration, time.Duration) (kv.Timesta
 }
 
 // ActivateCatalog implements kv.Store.
-func (s *Store) ActivateCatalog(expectedVersion, catalogVersion uint64, _ time.Duration) error {
+func (s *Store) ActivateCatalog(expectedVersion, catalogVersion uint64, _ kv.Timestamp, _ time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.newest.CatalogVersion != expectedVersion && s.newest.CatalogVersion != catalogVersion {
