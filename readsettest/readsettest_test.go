@@ -2,7 +2,7 @@ package readsettest_test
 
 import (
 	"errors"
-	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/readsettest"
 )
 
@@ -176,23 +175,57 @@ func TestGeneratedIDsAndJobsKeepTheOrderOfTheirMutations(t *testing.T) {
 	}
 }
 
-// The sandbox adds a microsecond for each timestamp, and IsPast, expiry and rate limits compare with the timestamp.
-func TestKnownIssueStoppedClockDriftsWithEachCommit(t *testing.T) {
+// Each call takes timestamps, and so moves them ahead of the clock by more than the millisecond that remains.
+func TestTimeStandsStillThroughManyCalls(t *testing.T) {
 	t.Parallel()
 	app := newApp()
-	deadline := time.Now().Add(time.Hour).Truncate(time.Millisecond)
-	readset.Mutation(app, "app:isPast", func(ctx *readset.MutationContext, _ struct{}) (bool, error) { return ctx.IsPast(deadline), nil })
+	var deadline atomic.Int64
+	isPast := func(ctx readset.Context) bool { return ctx.IsPast(time.UnixMilli(deadline.Load())) }
+	readset.Mutation(app, "app:checkPast", func(ctx *readset.MutationContext, _ struct{}) (bool, error) { return isPast(ctx), nil })
+	readset.Query(app, "app:isPast", func(ctx *readset.QueryContext, _ struct{}) (bool, error) { return isPast(ctx), nil })
+	readset.Mutation(app, "app:limited", func(*readset.MutationContext, struct{}) (bool, error) { return true, nil }, readset.RateLimit(1, time.Hour))
 	server := readsettest.Start(t, app)
-	server.AdvanceTime(deadline.Sub(server.Now()) - time.Millisecond)
-	var violation error
-	for callCount := 1; callCount <= 1001 && violation == nil; callCount++ {
-		isPast, err := readsettest.Mutate[bool](server, "app:isPast", nil)
+	startTime := server.Now()
+	deadline.Store(startTime.Add(time.Hour).UnixMilli())
+	schedule(t, server, "app:record", 0)
+	requireState := func(isDue bool) {
+		t.Helper()
+		answer, err := readsettest.Query[bool](server, "app:isPast", nil)
 		require.NoError(t, err)
-		if isPast {
-			violation = fmt.Errorf("IsPast is true in call %d, %v before the deadline", callCount, deadline.Sub(server.Now()))
+		require.Equal(t, isDue, answer)
+		events, err := readsettest.Query[[]event](server, "app:list", nil)
+		require.NoError(t, err)
+		require.Equal(t, isDue, len(events) == 0)
+		_, err = readsettest.Mutate[bool](server, "app:limited", nil)
+		require.Equal(t, isDue, err == nil, err)
+	}
+	_, err := readsettest.Mutate[bool](server, "app:limited", nil)
+	require.NoError(t, err)
+	server.AdvanceTime(time.Hour - time.Millisecond)
+	for callIndex := range 1200 {
+		answer, err := readsettest.Mutate[bool](server, "app:checkPast", nil)
+		require.NoError(t, err)
+		require.False(t, answer, "call %d", callIndex)
+		if callIndex%400 == 399 {
+			requireState(false)
 		}
 	}
-	knownissue.ExpectFailure(t, violation)
+	server.AdvanceTime(time.Millisecond - time.Microsecond)
+	requireState(false)
+	server.AdvanceTime(time.Microsecond)
+	requireState(true)
+}
+
+func TestRateLimitAllowsACallExactlyOnePeriodAfterTheLast(t *testing.T) {
+	t.Parallel()
+	app := newApp()
+	readset.Mutation(app, "app:limited", func(*readset.MutationContext, struct{}) (bool, error) { return true, nil }, readset.RateLimit(1, time.Minute))
+	server := readsettest.Start(t, app)
+	for range 3 {
+		_, err := readsettest.Mutate[bool](server, "app:limited", nil)
+		require.NoError(t, err)
+		server.AdvanceTime(time.Minute)
+	}
 }
 
 // failureRecorder keeps the message of Fatal, and lets the test continue.

@@ -47,6 +47,7 @@ type Config struct {
 type Cache struct {
 	host         host.Host
 	store        kv.Store
+	stoppedTime  function.StoppedTimeSource // store, or nil
 	logger       *slog.Logger
 	metrics      metrics
 	hashSeed     uint64
@@ -101,6 +102,7 @@ func New(config Config) *Cache {
 		flights:     map[string]*flight{},
 		gapStates:   map[string]gapState{},
 	}
+	c.stoppedTime, _ = config.Store.(function.StoppedTimeSource)
 	c.fetches.hashSeed = c.hashSeed
 	c.appliedStamp.Store(&kv.Stamp{})
 	c.metrics = newMetrics(config.Registerer, c)

@@ -35,6 +35,9 @@ func (c *Cache) findSchema(at kv.Stamp) *schema.Schema {
 
 // GetExtensionTime returns 0, or a timestamp above which a stored expiry may be in doubt at the stamp. It does not block.
 func (c *Cache) GetExtensionTime(at kv.Stamp) kv.Timestamp {
+	if c.stoppedTime != nil {
+		return 1 // a timestamp does not tell what has expired
+	}
 	if loaded := c.findSchema(at); loaded != nil {
 		return loaded.GetFirstExtensionTime()
 	}

@@ -138,7 +138,7 @@ func (s *Snapshot) Begin(options Options) {
 	s.clearPrefetched()
 	s.runState = runState{
 		options:         options,
-		clock:           function.Clock{Timestamp: options.At.Timestamp},
+		clock:           function.NewClock(options.At.Timestamp, s.cache.stoppedTime),
 		level:           usedByTransaction,
 		deadline:        host.Forever,
 		reservedBytes:   reservationStepBytes,

@@ -48,13 +48,13 @@ func Charge(snapshot function.Snapshot, name string, limit *function.RateLimit, 
 		return kv.Pair{}, err
 	}
 	clock, interval := snapshot.GetClock(), kv.Timestamp(limit.Period.Microseconds())/kv.Timestamp(limit.Count)
-	fullTime := max(kv.GetKeyHead(stored), clock.Timestamp) + interval
+	fullTime := max(kv.GetKeyHead(stored), clock.GetTime()) + interval
 	// A refusal thus commits only before allowedTime, however old its snapshot is.
 	allowedTime := fullTime - interval*kv.Timestamp(limit.Count)
 	if clock.IsPast(allowedTime) {
 		return kv.Pair{Key: key, Value: binary.BigEndian.AppendUint64(nil, fullTime)}, nil
 	}
-	data := refusalData{int64(allowedTime-clock.Timestamp+999) / 1000}
+	data := refusalData{int64(allowedTime-clock.GetTime()+999) / 1000}
 	refusal := function.NewError(errorcode.RateLimited, "%s allows each caller %d calls in %v; try again in %v",
 		name, limit.Count, limit.Period, time.Duration(data.RetryAfterMillis)*time.Millisecond)
 	refusal.Data, _ = json.Marshal(data) // cannot fail

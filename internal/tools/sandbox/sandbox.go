@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/base/host"
-	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/admin"
@@ -69,7 +68,7 @@ type Sandbox struct {
 
 	lifetime     context.Context
 	server       *server.Server
-	store        *kvtest.Store
+	store        *stoppedStore
 	clock        *stoppedClock
 	advanceMutex sync.Mutex
 }
@@ -78,7 +77,7 @@ type Sandbox struct {
 func Start(ctx context.Context, options Options) (_ *Sandbox, err error) {
 	s := &Sandbox{clock: &stoppedClock{Host: host.NewSystem()}, Access: Access{AdminToken: rand.Text(), JWTSecret: rand.Text() + rand.Text(), TimeMillis: time.Now().UnixMilli()}}
 	s.clock.advanceTo(time.UnixMilli(s.TimeMillis))
-	s.store = kvtest.NewStore(s.clock)
+	s.store = newStoppedStore(s.GetTime())
 	s.server, err = server.New(ctx, server.Config{
 		Store: s.store, GoApp: options.GoApp, ListenAddress: "127.0.0.1:0", Auth: auth.Config{AdminToken: s.AdminToken, JWTSecret: s.JWTSecret},
 		Host: s.clock, RunsJobsOnDemand: true, AdminEndpoints: []admin.Endpoint{{Pattern: "POST " + ClockPath, Serve: s.serveClock}},
@@ -147,10 +146,9 @@ func (s *Sandbox) AdvanceTime(duration time.Duration) error {
 	return s.lifetime.Err()
 }
 
-// advanceClock also issues a timestamp, so that no later run starts at a snapshot from before instant.
 func (s *Sandbox) advanceClock(instant time.Time) {
 	s.clock.advanceTo(instant)
-	_, _ = s.store.GetFreshStamp(0) // it cannot fail
+	s.store.advanceTo(instant)
 }
 
 func (s *Sandbox) serveClock(request admin.Request) (any, error) {
