@@ -149,6 +149,10 @@ func (c *ActionContext) NewHTTPClient() *http.Client { return c.call.Action.Host
 
 // RunAt schedules the mutation or action called name in a transaction of its own, and returns an id for Cancel.
 func (c *ActionContext) RunAt(dueTime time.Time, name string, arguments any) (id string, err error) {
+	return c.scheduleJob(function.DueTime{Instant: dueTime}, name, arguments)
+}
+
+func (c *ActionContext) scheduleJob(dueTime function.DueTime, name string, arguments any) (id string, err error) {
 	encoded, err := encodeArguments(name, arguments)
 	if err != nil {
 		return "", err
@@ -159,9 +163,10 @@ func (c *ActionContext) RunAt(dueTime time.Time, name string, arguments any) (id
 // Now returns the server's current time, which a test can advance.
 func (c *ActionContext) Now() time.Time { return c.call.Action.Host.GetTime() }
 
-// RunAfter is RunAt at Now plus delay.
+// RunAfter is RunAt at Now plus delay. If the server's clock is behind the database's time, delay counts from the latter.
 func (c *ActionContext) RunAfter(delay time.Duration, name string, arguments any) (id string, err error) {
-	return c.RunAt(c.Now().Add(delay), name, arguments)
+	now := c.Now()
+	return c.scheduleJob(function.DueTime{Instant: now.Add(delay), DelayStart: now}, name, arguments)
 }
 
 // Cancel removes a job in a transaction of its own, and reports whether there was one.

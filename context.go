@@ -144,6 +144,10 @@ func (c *MutationContext) Now() time.Time { return c.getRun().call.WallClock }
 // identity. A mutation commits at most once, and an action runs at least once. If it fails it is retried, and then kept for the admin. RunAt returns
 // an id for Cancel.
 func (c *MutationContext) RunAt(dueTime time.Time, name string, arguments any) (id string, err error) {
+	return c.scheduleJob(function.DueTime{Instant: dueTime}, name, arguments)
+}
+
+func (c *MutationContext) scheduleJob(dueTime function.DueTime, name string, arguments any) (id string, err error) {
 	encoded, err := encodeArguments(name, arguments)
 	if err != nil {
 		return "", err
@@ -152,9 +156,10 @@ func (c *MutationContext) RunAt(dueTime time.Time, name string, arguments any) (
 	return current.session.Schedule(current.program, name, encoded, dueTime)
 }
 
-// RunAfter is RunAt at Now plus delay.
+// RunAfter is RunAt at Now plus delay. If the server's clock is behind the database's time, delay counts from the latter.
 func (c *MutationContext) RunAfter(delay time.Duration, name string, arguments any) (id string, err error) {
-	return c.RunAt(c.Now().Add(delay), name, arguments)
+	now := c.Now()
+	return c.scheduleJob(function.DueTime{Instant: now.Add(delay), DelayStart: now}, name, arguments)
 }
 
 // Cancel removes a job, and reports whether there was one: waiting to run, running, or failed.

@@ -51,8 +51,9 @@ type hostCall struct {
 	IsInDoubt bool `json:"isInDoubt,omitzero"`
 
 	// These are the due time of operationSchedule, since the Unix epoch.
-	DueSeconds     int64 `json:"dueSeconds,omitzero"`
-	DueNanoseconds int   `json:"dueNanoseconds,omitzero"`
+	DueSeconds     int64     `json:"dueSeconds,omitzero"`
+	DueNanoseconds int       `json:"dueNanoseconds,omitzero"`
+	DelayStart     time.Time `json:"delayStart,omitzero"`
 
 	// These belong to operationMutation.
 	MutationID     uuid.UUID `json:"mutationId,omitzero"`

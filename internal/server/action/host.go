@@ -192,14 +192,17 @@ func (h *runHost) attemptAction(call *hostCall) ([]byte, *function.Error, error)
 	return outcome.Value, outcome.Thrown, err
 }
 
-func (h *runHost) Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, _ error) {
-	id, err := h.makeCall(&hostCall{Operation: operationSchedule, Name: name, Arguments: arguments, DueSeconds: dueTime.Unix(), DueNanoseconds: dueTime.Nanosecond()})
+func (h *runHost) Schedule(name string, arguments []byte, dueTime function.DueTime) (jobID string, _ error) {
+	id, err := h.makeCall(&hostCall{
+		Operation: operationSchedule, Name: name, Arguments: arguments,
+		DueSeconds: dueTime.Instant.Unix(), DueNanoseconds: dueTime.Instant.Nanosecond(), DelayStart: dueTime.DelayStart.UTC(),
+	})
 	return string(id), err
 }
 
 func (h *runHost) prepareSchedule(call *hostCall) attemptFunc {
 	commit := prepareJobChange(h, func(session *table.Session, program function.Program) (string, error) {
-		return session.Schedule(program, call.Name, call.Arguments, time.Unix(call.DueSeconds, int64(call.DueNanoseconds)))
+		return session.Schedule(program, call.Name, call.Arguments, function.DueTime{Instant: time.Unix(call.DueSeconds, int64(call.DueNanoseconds)), DelayStart: call.DelayStart})
 	})
 	return func() ([]byte, *function.Error, error) {
 		jobID, err := commit()

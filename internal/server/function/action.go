@@ -27,6 +27,13 @@ type ActionCall struct {
 	HTTP    *HTTPExchange // nil unless the function is an HTTPAction
 }
 
+// DueTime is the time for which a function schedules a job.
+type DueTime struct {
+	Instant time.Time
+	// DelayStart is the reading of a server's clock to which the function has added a delay, or zero if it has named Instant itself.
+	DelayStart time.Time
+}
+
 // ActionHost performs the effects of one run. It is safe for concurrent use. Its methods block, and their errors are of
 // type *Error, which includes what a callee has thrown.
 type ActionHost interface {
@@ -36,7 +43,7 @@ type ActionHost interface {
 	RunMutation(name string, arguments []byte, idempotencyKey string) ([]byte, error)
 	RunAction(name string, arguments []byte) ([]byte, error)
 	// Schedule and Cancel each commit a transaction.
-	Schedule(name string, arguments []byte, dueTime time.Time) (jobID string, err error)
+	Schedule(name string, arguments []byte, dueTime DueTime) (jobID string, err error)
 	Cancel(jobID string) (bool, error)
 	GetTime() time.Time
 	// NewHTTPClient returns a client with the limits of outgoing requests. The caller may change its fields.

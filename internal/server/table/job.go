@@ -12,9 +12,13 @@ import (
 // maxDueYear keeps due times far from overflow.
 const maxDueYear = 9999
 
+// clockTolerance is how far the server's clock may be from a snapshot and still count as right. A snapshot is slightly old, and under a
+// stopped clock slightly ahead.
+const clockTolerance = time.Second
+
 // Schedule makes the mutation or action called name in program run at or after dueTime, if this mutation
 // commits. It returns an id for Cancel.
-func (s *Session) Schedule(program function.Program, name string, arguments []byte, dueTime time.Time) (string, error) {
+func (s *Session) Schedule(program function.Program, name string, arguments []byte, dueTime function.DueTime) (string, error) {
 	if err := s.checkWritable(); err != nil {
 		return "", err
 	}
@@ -31,15 +35,34 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 	if len(arguments) > MaxRowBytes {
 		return "", function.NewLimitError("cannot schedule %q: args of %d bytes exceed the limit of %d", name, len(arguments), MaxRowBytes)
 	}
-	if dueTime.UTC().Year() > maxDueYear {
+	if dueTime.Instant.UTC().Year() > maxDueYear {
 		return "", function.NewLimitError("cannot schedule %q after the year %d", name, maxDueYear)
 	}
-	if dueTime.Before(s.call.WallClock) {
-		dueTime = s.call.WallClock // a time in the past must not overtake the backlog
-	}
-	job := jobstore.Job{ID: jobstore.NewID(dueTime, s.getIDSequence().generateID()), State: jobstore.Pending, Function: name, Arguments: arguments}
+	job := jobstore.Job{ID: jobstore.NewID(s.resolveDueTime(dueTime), s.getIDSequence().generateID()), State: jobstore.Pending, Function: name, Arguments: arguments}
 	_, job.HasExactArguments = target.(function.LegacyArgumentChecker)
 	return job.ID.String(), s.write(jobstore.ListWrites(nil, &job)...)
+}
+
+// resolveDueTime converts dueTime to the database's time. If the server's clock differs from that, either may be wrong, so a delay
+// counts from the later one.
+func (s *Session) resolveDueTime(dueTime function.DueTime) time.Time {
+	databaseTime, instant := time.UnixMicro(int64(s.call.Snapshot.GetClock().Timestamp)), dueTime.Instant
+	now := s.call.WallClock
+	if now.Sub(databaseTime).Abs() > clockTolerance {
+		now = databaseTime
+	}
+	if !dueTime.DelayStart.IsZero() {
+		if !instant.After(dueTime.DelayStart) {
+			return now
+		}
+		if lag := databaseTime.Sub(dueTime.DelayStart); lag > clockTolerance {
+			instant = instant.Add(lag)
+		}
+	}
+	if instant.Before(now) {
+		return now // a time in the past must not overtake the backlog
+	}
+	return instant
 }
 
 // Cancel removes a job, and reports whether there was one: pending, running, retrying or failed.

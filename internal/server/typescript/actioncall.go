@@ -48,6 +48,7 @@ type callHead struct {
 	Arguments      json.RawMessage `json:"args"`
 	IdempotencyKey string          `json:"idempotencyKey"`
 	TimeMs         float64         `json:"time"`
+	DelayStartMs   float64         `json:"delayStart"`
 	fetchHead
 }
 
@@ -120,7 +121,7 @@ func (c *actionCall) execute(operation string, head *callHead, content []byte) (
 	case "runAction":
 		return c.host.RunAction(head.Name, head.Arguments)
 	case "schedule":
-		dueTime, err := convertDueTime(head.TimeMs)
+		dueTime, err := convertDueTime(head.TimeMs, head.DelayStartMs)
 		if err != nil {
 			return nil, err
 		}

@@ -61,7 +61,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("advanceCursor", 1, i.advanceCursor)
 	add("closeCursor", 1, i.closeCursor)
 	add("runQuery", 2, i.runQuery)
-	add("schedule", 3, i.scheduleMutation)
+	add("schedule", 4, i.scheduleMutation)
 	add("cancel", 1, i.cancelMutation)
 	add("selectIdentity", 1, i.selectIdentity)
 	add("getClaim", 1, i.getClaim)
@@ -87,16 +87,21 @@ func (i *instance) newHost() quickjs.Value {
 	return builder.build()
 }
 
-func convertDueTime(milliseconds float64) (time.Time, error) {
+// convertDueTime takes 0 or NaN for no delayStartMilliseconds. A bundle that was built by release 7038974d or earlier never has one.
+func convertDueTime(milliseconds, delayStartMilliseconds float64) (function.DueTime, error) {
 	const maxDateMilliseconds = 8.64e15
 	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
-		return time.Time{}, function.NewUsageError("the time of a scheduled mutation must be a valid date")
+		return function.DueTime{}, function.NewUsageError("the time of a scheduled mutation must be a valid date")
 	}
-	return time.UnixMilli(int64(math.Ceil(milliseconds))), nil
+	dueTime := function.DueTime{Instant: time.UnixMilli(int64(math.Ceil(milliseconds)))}
+	if delayStartMilliseconds > 0 {
+		dueTime.DelayStart = time.UnixMilli(int64(delayStartMilliseconds))
+	}
+	return dueTime, nil
 }
 
 func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, error) {
-	dueTime, err := convertDueTime(arguments[0].GetNumber())
+	dueTime, err := convertDueTime(arguments[0].GetNumber(), arguments[3].GetNumber())
 	if err != nil {
 		return quickjs.Undefined, err
 	}

@@ -43,7 +43,7 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
   advanceCursor(cursor: number): Promise<IteratorResult<any>>;
   closeCursor(cursor: number): void;
   runQuery(functionName: string, args: object): any;
-  schedule(time: number, functionName: string, args: object): string;
+  schedule(time: number, functionName: string, args: object, delayStart: number): string;
   cancel(id: string): boolean;
   /** Returns a fulfilled promise of `identity`, or of null for an anonymous caller. It does not read `identity.then`. */
   selectIdentity<Identity>(identity: Identity): Promise<Identity | null>;

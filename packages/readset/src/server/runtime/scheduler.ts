@@ -5,7 +5,8 @@ import type { FunctionReference } from "../reference.js";
 export interface SchedulerHost {
   /** Milliseconds since the Unix epoch. */
   getTime(): number;
-  schedule(time: number, functionName: string, args: object): string | Promise<string>;
+  /** `delayStart` is the result of `getTime` to which a delay was added, or 0 for an explicit `time`. */
+  schedule(time: number, functionName: string, args: object, delayStart: number): string | Promise<string>;
   cancel(id: string): boolean | Promise<boolean>;
 }
 
@@ -15,15 +16,18 @@ export function getFunctionName(callee: FunctionReference | string): string {
 }
 
 export function createScheduler(host: SchedulerHost): Scheduler {
-  async function runAt(time: number | Date, callee: ScheduledFunction<never>, args: object = {}, ...extra: []) {
-    refuseExtraArguments("runAt", extra);
-    return host.schedule(Number(time), getFunctionName(callee), args);
+  async function scheduleJob(time: number, delayStart: number, callee: ScheduledFunction<never>, args: object = {}) {
+    return host.schedule(time, getFunctionName(callee), args, delayStart);
   }
   return {
-    runAt,
+    async runAt(time, callee, args, ...extra: []) {
+      refuseExtraArguments("runAt", extra);
+      return scheduleJob(Number(time), 0, callee as ScheduledFunction<never>, args);
+    },
     runAfter(delayMilliseconds, callee, args, ...extra: []) {
       refuseExtraArguments("runAfter", extra);
-      return runAt(host.getTime() + Number(delayMilliseconds), callee as ScheduledFunction<never>, args);
+      const now = host.getTime();
+      return scheduleJob(now + Number(delayMilliseconds), now, callee as ScheduledFunction<never>, args);
     },
     async cancel(id, ...extra: []) {
       refuseExtraArguments("cancel", extra);

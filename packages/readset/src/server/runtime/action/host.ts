@@ -39,7 +39,7 @@ export interface Operations {
   runQuery: { name: string; args: object };
   runMutation: { name: string; args: object; idempotencyKey: string | undefined };
   runAction: { name: string; args: object };
-  schedule: { name: string; args: object; time: number };
+  schedule: { name: string; args: object; time: number; delayStart: number };
   cancel: { name: string };
   fetch: FetchHead;
 }

@@ -84,7 +84,7 @@ export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryC
     },
     scheduler: createScheduler({
       getTime: host.getTime,
-      schedule: (time, name, args) => call("schedule", { name, args, time }),
+      schedule: (time, name, args, delayStart) => call("schedule", { name, args, time, delayStart }),
       cancel: (id) => call("cancel", { name: id }),
     }),
     get db(): never {
