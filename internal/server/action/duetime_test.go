@@ -53,7 +53,8 @@ func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
 	readset.Mutation(app, "go:job", func(*readset.MutationContext, struct{}) (any, error) { return true, nil })
 	readset.Mutation(app, "go:fromMutation", func(ctx *readset.MutationContext, a dueTimeArguments) (string, error) { return a.scheduleJob(ctx) })
 	readset.Action(app, "go:fromAction", func(ctx *readset.ActionContext, a dueTimeArguments) (string, error) { return a.scheduleJob(ctx) })
-	for _, clockError := range []time.Duration{-time.Hour, 0, time.Hour} {
+	// immediateDelay is that of a job which is due at once. It has the error of a clock that is nearly right.
+	for clockError, immediateDelay := range map[time.Duration]time.Duration{-time.Hour: 0, -time.Millisecond: -time.Millisecond, 0: 0, time.Hour: 0} {
 		now, config := time.Now().Truncate(time.Millisecond), servertest.NewConfig()
 		config.Store = kvtest.NewStore(fixedClockHost{host.NewSystem(), now})
 		config.Host, config.RunsJobsOnDemand = fixedClockHost{host.NewSystem(), now.Add(clockError)}, true
@@ -63,8 +64,8 @@ func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
 		f := startServer(t, config)
 		require.NoError(t, f.deployModule("typescript", dueTimeModule))
 		for arguments, expectedDelay := range map[dueTimeArguments]time.Duration{
-			{IsDelay: true, Millis: 60_000}: time.Minute + max(0, clockError), {IsDelay: true}: 0,
-			{Millis: now.UnixMilli() + 60_000}: time.Minute, {Millis: now.UnixMilli() - 60_000}: 0,
+			{IsDelay: true, Millis: 60_000}: time.Minute + max(0, clockError), {IsDelay: true}: immediateDelay,
+			{Millis: now.UnixMilli() + 60_000}: time.Minute, {Millis: now.UnixMilli() - 60_000}: immediateDelay,
 		} {
 			for _, module := range []string{"go", "typescript"} {
 				result, err := f.admin.Mutate(t.Context(), module+":fromMutation", arguments)
@@ -73,9 +74,6 @@ func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
 				require.NoError(t, err)
 				// Each stamp advances the database's time by a microsecond.
 				tolerance := time.UnixMicro(int64(config.Store.GetNewestStamp().Timestamp)).Sub(now)
-				if clockError == 0 {
-					tolerance = 0
-				}
 				for kind, value := range map[string][]byte{"mutation": result.Value, "action": actionValue} {
 					description := fmt.Sprintf("%s %s, clock error %v, %+v", module, kind, clockError, arguments)
 					require.WithinRange(t, parseDueTime(t, value), now.Add(expectedDelay), now.Add(expectedDelay+tolerance), description)

@@ -12,8 +12,7 @@ import (
 // maxDueYear keeps due times far from overflow.
 const maxDueYear = 9999
 
-// clockTolerance is how far the server's clock may be from a snapshot and still count as right. A snapshot is slightly old, and under a
-// stopped clock slightly ahead.
+// clockTolerance is how far the server's clock may be from a snapshot and still count as right. A snapshot is slightly old.
 const clockTolerance = time.Second
 
 // Schedule makes the mutation or action called name in program run at or after dueTime, if this mutation
@@ -46,7 +45,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 // resolveDueTime converts dueTime to the database's time. If the server's clock differs from that, either may be wrong, so a delay
 // counts from the later one.
 func (s *Session) resolveDueTime(dueTime function.DueTime) time.Time {
-	databaseTime, instant := time.UnixMicro(int64(s.call.Snapshot.GetClock().Timestamp)), dueTime.Instant
+	databaseTime, instant := time.UnixMicro(int64(s.call.Snapshot.GetClock().GetTime())), dueTime.Instant
 	now := s.call.WallClock
 	if now.Sub(databaseTime).Abs() > clockTolerance {
 		now = databaseTime
@@ -55,9 +54,7 @@ func (s *Session) resolveDueTime(dueTime function.DueTime) time.Time {
 		if !instant.After(dueTime.DelayStart) {
 			return now
 		}
-		if lag := databaseTime.Sub(dueTime.DelayStart); lag > clockTolerance {
-			instant = instant.Add(lag)
-		}
+		instant = instant.Add(max(0, databaseTime.Sub(dueTime.DelayStart)))
 	}
 	if instant.Before(now) {
 		return now // a time in the past must not overtake the backlog
