@@ -98,6 +98,46 @@ func TestLeadOfTimestampsIsReportedAndRecorded(t *testing.T) {
 	})
 }
 
+func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {
+	const step = 45 * time.Second
+	for _, losesVoter := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses a voter: ", losesVoter), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.sleep(time.Second)
+				c.setClockOffsets(step)
+				c.sleep(2 * time.Second)
+				c.setClockOffsets(0)
+				if losesVoter { // its last measurement stays ahead
+					c.nodes[2].Kill()
+				}
+				c.sleep(step + 5*time.Second)
+				require.NoError(t, c.client.GuardClock(timeout))
+				c.setClockOffsets(step)
+				c.sleep(5 * time.Second)
+				require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+				require.InDelta(t, step.Seconds(), kv.GetClockLag(c.client).Seconds(), 2)
+			})
+		})
+	}
+}
+
+func TestKnownIssueTimeStandsStillAfterACorrectedStep(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(time.Second)
+		c.setClockOffsets(time.Hour)
+		c.sleep(2 * time.Second)
+		c.setClockOffsets(0)
+		c.sleep(time.Second)
+		first := c.getStamp().Timestamp
+		c.sleep(10 * time.Second)
+		var violation error
+		if elapsed := time.Duration(c.getStamp().Timestamp-first) * time.Microsecond; elapsed < time.Second {
+			violation = fmt.Errorf("timestamps advance by %v in 10 s, so no rate limit refills and no delay ends", elapsed)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
 func TestClocksThatStayAheadExpireNoLaterRequest(t *testing.T) {
 	const retention = 3 * time.Second
 	runCluster(t, 3, storage.Tuning{VersionRetention: retention, RequestRetention: retention}, func(c *testCluster) {

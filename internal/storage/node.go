@@ -153,7 +153,7 @@ func (n *Node) connectComponents(initialTime kv.Timestamp) {
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
-		GetTimestamp: func() uint64 { return n.Clock.GetStamp().GetTimestamp() }, MeasuredTime: initialTime,
+		GetStamp: n.Clock.GetStamp, MeasuredTime: initialTime,
 		FragmentBytes: tuning.FragmentBytes, IsReceiving: config.Mesh.IsReceiving, IsCopy: n.copy.isPending.Load(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity)

@@ -12,7 +12,7 @@ const (
 	clockFileName = "measured-time"
 	// clockFileFormat has the id of a boot, and the measured time at its start. The line feed shows that the file is complete.
 	clockFileFormat = "%s %d\n"
-	// maxClockFileError is how far the measured time may pass that of the file before the file is written again.
+	// maxClockFileError is how far the measured time may differ from that of the file before the file is written again.
 	maxClockFileError = time.Second
 )
 
@@ -50,7 +50,7 @@ func (f *clockFile) loadTime() kv.Timestamp {
 func (f *clockFile) saveTime(measured kv.Timestamp) error {
 	now := f.readClock()
 	base := kv.SubtractDuration(measured, now.uptime)
-	if now.bootID == "" || kv.SubtractDuration(base, maxClockFileError) <= f.savedBase {
+	if now.bootID == "" || measured == 0 || kv.SubtractDuration(max(base, f.savedBase), maxClockFileError) <= min(base, f.savedBase) {
 		return nil
 	}
 	if err := os.WriteFile(f.path, fmt.Appendf(nil, clockFileFormat, now.bootID, base), 0o600); err != nil {

@@ -23,6 +23,9 @@ func TestClockFileMeasuresAStopWithinOneBoot(t *testing.T) {
 	require.Equal(t, measured+60*second, openFile().loadTime())
 	require.NoError(t, file.saveTime(measured+100*second))
 	require.Equal(t, measured+100*second, openFile().loadTime(), "after a confirmed step")
+	require.NoError(t, file.saveTime(measured+80*second))
+	require.NoError(t, file.saveTime(0))
+	require.Equal(t, measured+80*second, openFile().loadTime(), "after timestamps have stood still")
 
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)

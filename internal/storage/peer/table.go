@@ -40,8 +40,8 @@ type Config struct {
 	OnChange func(Change)
 	// IsReceiving reports whether one large message from address is arriving. It may be nil.
 	IsReceiving func(address string) bool
-	// GetTimestamp returns the newest timestamp that the oracle has reported to this store, or 0. It may be nil.
-	GetTimestamp func() uint64
+	// GetStamp returns the newest stamp that the oracle has reported to this store, or nil. It may be nil.
+	GetStamp func() *wire.FencedStamp
 	// MeasuredTime is the first result of Table.GetMeasuredTime.
 	MeasuredTime uint64
 	// FragmentBytes is 0 for DefaultFragmentBytes.
@@ -65,6 +65,8 @@ type Table struct {
 	// isClusterCopy means that the store and all that verified it started on copies.
 	isClusterCopy atomic.Bool
 	measured      measuredClock
+	// currentStampTime is the host.Host.Now at which stampSeries.addStamp last returned true.
+	currentStampTime atomic.Int64
 
 	mutex              sync.Mutex
 	info               *wire.ClusterInfo
@@ -73,6 +75,7 @@ type Table struct {
 	pending            []*Peer // that have an outbox
 	tickCount          int
 	detector           lagDetector
+	stamps             stampSeries
 	releaseWarningTick int // from which a node of a release before clusterversion.Initial is logged again
 	// outdatedError is the ErrDiskBehind that CheckCopy returns from failureTick on.
 	outdatedError error

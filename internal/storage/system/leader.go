@@ -126,7 +126,7 @@ func (l *Leader) getMeasuredTime(voters []*peer.Peer) kv.Timestamp {
 	measured := l.Peers.GetMeasuredTime(now)
 	for _, voter := range voters {
 		if voter != nil {
-			measured = max(measured, voter.GetMeasuredTime(now))
+			measured = max(measured, l.Peers.GetPeerMeasuredTime(voter, now))
 		}
 	}
 	return measured

@@ -1,0 +1,17 @@
+# An earlier clock step disabled the guard of lifetimes
+
+- **Found:** An independent test of the core. The storage clocks were 45 s ahead for 2 s while the app had no lifetime. After a later deploy of one, a second step was followed at once, and a row with a lifetime of 35 s was gone after 9 s.
+- **Cause:** Each store kept its highest measurement of the time, and advanced it also while timestamps stood still. So it stayed ahead by the first step, even across restarts, and the oracle took the second step for a measured outage.
+- **Fix:** A stamp replaces the measurement once stamps that are not behind the time of day have arrived for 2 s without a gap. That also voids the earlier reports of other voters, which may have failed since. The clock file follows in both directions.
+- **Rejected:** Following every stamp. A store that resumes after a pause first reads stamps from before it, and would forget the outage that it has measured.
+- **Cost:** If clocks were behind for so long that a guarded cluster has lost over 10 s, their correction now needs a confirmation. It looks the same as a wrong step after a right correction.
+- **Tests:** `TestCorrectedStepLeavesTheGuardIntact`, `TestStampIsCurrentOnlyInASeriesWithoutGapOrLag`, `TestClockFileMeasuresAStopWithinOneBoot`.
+
+## Open: the time stands still after the first step
+
+Without a lifetime, timestamps wait until the corrected clocks have caught up. The same test found that no rate limit refills meanwhile, and a delay of a job does not end either. Two designs were weighed, and neither was built:
+
+- Advance at 90%, as a guarded cluster does. Then the lead lasts ten times as long, during which `isPast` and `runAt` are early. Stalls would become wrong answers.
+- Measure limits with the servers' clocks. One fast server could then exceed a limit, and a refusal could no longer be bound to a commit timestamp.
+
+The test is `TestKnownIssueTimeStandsStillAfterACorrectedStep`.
