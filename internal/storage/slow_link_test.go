@@ -10,7 +10,6 @@ import (
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -54,16 +53,12 @@ func TestCommitsTakeARelayAroundABrokenLink(t *testing.T) {
 	require.Zero(t, lateCount)
 }
 
-func TestKnownIssueCommitsTakeNoRelayAroundASlowLink(t *testing.T) {
+func TestCommitsTakeARelayAroundASlowLink(t *testing.T) {
 	const timePerByte = time.Second / 16_000
 	idleTimes := map[string]time.Duration{} // by sender
 	lateCount := countLateCommits(t, func(packet network.Packet, now time.Duration) network.Verdict {
 		idleTimes[packet.From] = max(idleTimes[packet.From], now) + time.Duration(packet.Envelope.SizeVT())*timePerByte
 		return network.Verdict{Delay: idleTimes[packet.From] - now}
 	})
-	var violation error
-	if lateCount > 0 {
-		violation = fmt.Errorf("%d commits took over %v", lateCount, maxMutationOutage)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Zero(t, lateCount)
 }

@@ -20,8 +20,8 @@ func (p *peer) measureRoundTrip() {
 	}
 }
 
-// GetLinkDelay returns the longest round trip to a storage node whose link is in use and up, less up to one tick. Such a link
-// keeps delivering, so no relay replaces it.
+// GetLinkDelay returns the longest round trip to a storage node whose link is in use and up, less up to one tick. A slow
+// link counts unless a relay replaces it.
 func (m *Mesh) GetLinkDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

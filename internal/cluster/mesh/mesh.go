@@ -1,4 +1,4 @@
-// Package mesh sends messages between processes, around broken links.
+// Package mesh sends messages between processes, around broken or slow links.
 //
 // A process monitors the peers that it recently sent to. Every envelope echoes the last sequence
 // number received from its recipient, so ordinary traffic confirms that a link works in both
@@ -168,6 +168,9 @@ func (m *Mesh) addressEnvelope(recipient, relay *peer, envelope *wire.Envelope) 
 	if relay != nil {
 		hop, envelope.Destination = relay, recipient.address
 		relay.lastUseTick = m.tickCount
+		if envelope.Kind == wire.Envelope_PING {
+			recipient.relayedPingCount, recipient.relayedPingTick = recipient.relayedPingCount+1, m.tickCount
+		}
 		if relay == recipient.relay { // a search tries every node, and must not start pings between all pairs
 			relay.monitorUntilTick = m.tickCount + monitorTicks
 		}
@@ -197,7 +200,8 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 	hop.receivedSequence, hop.canRelay = envelope.Sequence, envelope.CanRelay
 	// Storage nodes do not answer each other's heartbeats, so one may repeat an echo although nothing is unconfirmed.
 	isAllConfirmed := m.options.CanRelay && hop.canRelay && hop.sentSequence != 0 && envelope.Echo == hop.sentSequence
-	if isAllConfirmed || hop.confirmedSequence < envelope.Echo && envelope.Echo <= m.sequence {
+	isAvoided := hop.isAvoided(m.tickCount)
+	if !isAvoided && (isAllConfirmed || hop.confirmedSequence < envelope.Echo && envelope.Echo <= m.sequence) {
 		if hop.isDown() && hop.canRelay {
 			m.options.Logger.Info("link is up", "peer", hop.address)
 		}
@@ -219,11 +223,14 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 		}
 	}
 	switch {
+	case isAvoided:
 	case envelope.Kind == wire.Envelope_PING:
 		return m.addressEnvelope(sender, relay, &wire.Envelope{Kind: wire.Envelope_PONG})
 	case envelope.Kind == wire.Envelope_BUSY && !hop.isDown():
+		hop.nextProbeTick = m.tickCount + slowProbeTicks // one large envelope would take as long again through a relay
 		hop.resetFailureState()
 	case envelope.Kind == wire.Envelope_PONG && relay != nil:
+		m.avoidIfSlow(sender, relay)
 		sender.confirmRelay(relay)
 	}
 	return transmission{}

@@ -291,9 +291,66 @@ func TestLinkDelayCountsASlowLinkButNoFailedOne(t *testing.T) {
 			return n.meshes["server"].GetLinkDelay()
 		}
 		require.LessOrEqual(t, measureDelay(), tickInterval)
-		n.update(func() { n.delays = map[link]time.Duration{slowLink: time.Second} })
+		n.update(func() {
+			n.delays = map[link]time.Duration{slowLink: time.Second, {"n1", "n0"}: time.Second, {"n1", "n2"}: time.Second}
+		}) // so no relay is faster
 		require.InDelta(t, time.Second, measureDelay(), float64(2*tickInterval))
 		n.setCut(true, slowLink)
 		require.LessOrEqual(t, measureDelay(), tickInterval)
+	})
+}
+
+func (n *testNetwork) exchangeMessagesFor(tickCount int) {
+	for range tickCount {
+		n.exchangeMessages(tickInterval)
+	}
+}
+
+func TestSlowLinkIsRelayedForALimitedTime(t *testing.T) {
+	for name, slowLink := range map[string]link{"outgoing": {"server", "n0"}, "incoming": {"n0", "server"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newTestNetwork(t, 3)
+				n.exchangeMessagesFor(20)
+				n.update(func() { n.delays = map[link]time.Duration{slowLink: time.Second} })
+				n.exchangeMessagesFor(60)
+				version := n.meshes["server"].GetPathVersion("n0")
+				n.exchangeMessagesFor(avoidanceTicks / 2)
+				n.requireDelivery(t)
+				require.Equal(t, version, n.meshes["server"].GetPathVersion("n0"))
+				require.LessOrEqual(t, n.meshes["server"].GetLinkDelay(), tickInterval)
+
+				n.update(func() { n.delays = nil })
+				n.exchangeMessagesFor(avoidanceTicks / 2)
+				n.requireDelivery(t)
+				require.Zero(t, n.relayedCount)
+			})
+		})
+	}
+}
+
+func TestSlowLinkIsUsedAgainOnceItsRelaysFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		n.exchangeMessagesFor(20)
+		n.update(func() { n.delays = map[link]time.Duration{{"server", "n0"}: time.Second} })
+		n.exchangeMessagesFor(60)
+		n.setCut(true, link{"n1", "n0"}, link{"n2", "n0"})
+		n.exchangeMessagesFor(80)
+		require.True(t, n.meshes["server"].IsReachable("n0"))
+		require.Equal(t, 1, n.messageCounts[link{"server", "n0"}])
+	})
+}
+
+// Load can make any link slow, also the one to a relay.
+func TestOnlyOneSlowLinkIsAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		n.exchangeMessagesFor(20)
+		n.update(func() {
+			n.delays = map[link]time.Duration{{"server", "n0"}: time.Second, {"server", "n1"}: time.Second}
+		})
+		n.exchangeMessagesFor(200)
+		require.InDelta(t, time.Second, n.meshes["server"].GetLinkDelay(), float64(2*tickInterval))
 	})
 }

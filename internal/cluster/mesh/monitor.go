@@ -51,6 +51,7 @@ type peer struct {
 	relay                 *peer // through which a ping was recently answered, or nil
 	relayUnconfirmedTicks int
 	searchIndex           int // in Mesh.peers, of the last candidate for relay
+	slowLink
 }
 
 func (p *peer) isDown() bool { return p.unconfirmedTicks >= downTicks }
@@ -71,7 +72,7 @@ func (p *peer) getActiveRelay() *peer {
 }
 
 func (p *peer) resetFailureState() {
-	p.unconfirmedTicks, p.relay = 0, nil
+	p.unconfirmedTicks, p.relay, p.avoidUntilTick = 0, nil, 0
 }
 
 // confirmRelay records a pong that came through relay. A working relay is not replaced, since each
@@ -120,7 +121,7 @@ func (m *Mesh) runTick() {
 		}
 		m.advanceTimeouts(monitored)
 		monitored.measureRoundTrip()
-		pings = m.appendPings(pings, monitored)
+		pings = m.appendSlowProbes(m.appendPings(pings, monitored), monitored)
 		if monitored.unconfirmedTicks%resetTicks == 0 {
 			resetAddresses = append(resetAddresses, monitored.address)
 		}
@@ -171,7 +172,9 @@ func (m *Mesh) appendPings(pings []transmission, monitored *peer) []transmission
 	if ticks < pingTicks || ticks > backoffTicks && ticks%backoffTickStride != 0 && monitored.relay == nil {
 		return pings
 	}
-	appendPing(nil)
+	if !monitored.isAvoided(m.tickCount) {
+		appendPing(nil)
+	}
 	if ticks >= suspectTicks && monitored.needsRelay() {
 		for _, relay := range m.chooseRelays(monitored) {
 			appendPing(relay)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -163,7 +165,8 @@ func (f *changeFollower) copyResponse(ctx context.Context) error {
 			f.timeoutCount = 0
 		}
 		f.parameters.Set("from", position)
-		f.parameters.Set("cluster", line.Cluster)
+		clusterID, _, _ := strings.Cut(f.parameters.Get("cluster"), "-") // for the lines of 7038974d, which name no cluster
+		f.parameters.Set("cluster", cmp.Or(line.Cluster, clusterID))
 		f.parameters.Set(bulk.ResumedParameter, "true")
 	}
 }

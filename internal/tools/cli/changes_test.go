@@ -44,3 +44,17 @@ func TestSilentChangeStreamIsResumedWithAGrowingTimeout(t *testing.T) {
 	follower := changeFollower{target: &serverTarget{url: server.URL}, parameters: url.Values{}, output: io.Discard, onRetry: func(error) {}}
 	require.ErrorContains(t, follower.follow(ctx), "from 5")
 }
+
+func TestChangeStreamKeepsItsClusterIDAcrossAServerThatNamesNone(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.FormValue("from") == "4" {
+			_, _ = fmt.Fprintln(writer, `{"resolved":5}`)
+			return
+		}
+		_, _ = fmt.Fprintf(writer, `{"error":{"code":"invalid_request","message":"cluster %s."}}`+"\n", request.FormValue("cluster"))
+	}))
+	defer server.Close()
+	parameters := url.Values{"from": {"4"}, "cluster": {"id-term"}}
+	follower := changeFollower{target: &serverTarget{url: server.URL}, parameters: parameters, output: io.Discard, onRetry: func(error) {}}
+	require.ErrorContains(t, follower.follow(t.Context()), "cluster id.")
+}
