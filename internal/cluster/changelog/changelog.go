@@ -34,11 +34,12 @@ type Scan struct {
 	// MaxRequestMillis is the maximum of kv.ReadResult.MaxRequestMillis so far.
 	MaxRequestMillis uint64
 	remaining        []kv.ReadRange
+	maxRangeCount    int // of one page
 }
 
 // NewScan requires that from is above 0, and that spans are ranges.
 func NewScan(store Store, spans []kv.Span, from, to kv.Timestamp) *Scan {
-	s := &Scan{store: store, From: from, To: to}
+	s := &Scan{store: store, From: from, To: to, maxRangeCount: len(spans)}
 	for _, span := range spans {
 		s.remaining = append(s.remaining, kv.ReadRange{Span: span, ChangesAfter: from, CanSkip: true})
 	}
@@ -62,7 +63,7 @@ func (s *Scan) ReadPage(timeout time.Duration) (versions []Version, _ error) {
 	if err := checkClusterVersion(s.store); err != nil {
 		return nil, err
 	}
-	results, err := s.store.Read(kv.Stamp{Timestamp: s.To}, s.remaining, timeout)
+	results, err := s.store.Read(kv.Stamp{Timestamp: s.To}, s.remaining[:min(len(s.remaining), s.maxRangeCount)], timeout)
 	if err != nil {
 		return nil, err
 	}

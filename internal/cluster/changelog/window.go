@@ -4,15 +4,44 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // versionOverheadBytes is the size of a Version.
 const versionOverheadBytes = 56
 
-// ReadSorted finishes the scan, and returns its versions in the order of their timestamps, and then of their keys. It lowers s.To
+// parallelRegionCount is the number of regions that one page of ReadSorted reads at once. Each may reply with about 1 MiB.
+const parallelRegionCount = 16
+
+// regionLister is a Store whose reads end with their regions.
+type regionLister interface {
+	ListRegionSpans() []kv.Span
+}
+
+// divideByRegions spares a new scan one round trip for each region. The spans only set the parallelism, so they may be outdated.
+func (s *Scan) divideByRegions(regionSpans []kv.Span) {
+	var divided []kv.ReadRange
+	for _, readRange := range s.remaining {
+		index := sort.Search(len(regionSpans), func(index int) bool { return bytes.Compare(regionSpans[index].Start, readRange.Span.Start) > 0 })
+		for ; index < len(regionSpans) && readRange.Span.Contains(regionSpans[index].Start); index++ {
+			first := readRange
+			first.Span.End, readRange.Span.Start = regionSpans[index].Start, regionSpans[index].Start
+			divided = append(divided, first)
+		}
+		divided = append(divided, readRange)
+	}
+	s.remaining, s.maxRangeCount = divided, max(s.maxRangeCount, parallelRegionCount)
+}
+
+// ReadSorted runs a new scan, and returns its versions in the order of their timestamps, and then of their keys. It lowers s.To
 // as far as necessary to stay near maxBytes, but keeps at least one transaction. onPage follows each page, and its error ends the scan.
 func (s *Scan) ReadSorted(maxBytes int, timeout time.Duration, onPage func() error) (versions []Version, _ error) {
+	if lister, hasRegions := s.store.(regionLister); hasRegions {
+		s.divideByRegions(lister.ListRegionSpans())
+	}
 	for byteCount := 0; !s.IsDone(); {
 		page, err := s.ReadPage(timeout)
 		if err == nil {
