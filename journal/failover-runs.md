@@ -179,7 +179,7 @@ With `--haproxy leastconn`, `slow-cpu-server` at scale 0.01 took 7.2 s. Deferrin
 
 The mesh replaces a link by a relay only when nothing arrives, so a congested link stayed in use. The frontier of some regions then lagged, which moved nobody, since a lost region does the same on every server.
 A frontier's lag now counts as the server's own delay up to the round trip of its slowest live link. `chaos --scale 0.01 --faults slow-link-pair`, one run each: the worst push fell from 3.53 to 1.85 s, and the
-mutation outage from 9.3 to 3.0 s. Relaying around a slow link would move no client, but a busy node answers late on every path; that was not built.
+mutation outage from 9.3 to 3.0 s. Relaying around a slow link would move no client, but a busy node answers late on every path; that was [built later](bugs/slow-link-gets-no-relay.md).
 
 One default `chaos` round at bd852bb6, on 32 cores that waited 366 s for their host in 371 s, had no violation in 4.1M results, and **missed one bound:** 10 s after `overload`, the delivery p99 was 249 ms, against 100. The cause is not known.
 

@@ -52,6 +52,7 @@ system could have gone on. The scenario now sends one attempt, which must succee
 | `hot-row` 6384 at `4b2c371` | No mutations committed as a group | A group needs three requests for one counter on one server at once. Its 16 mutators pause for 100 ms on average, so that was left to chance | The scenario also sends bursts of four |
 | `storage-overload` 357 and 841 at `b6ca7ef` | No mutation was refused | It measures the bytes of a commit without batches, so the real capacity is 1,150 a second and not 800. At 1,600 the backlog reaches 2 s in the eighth second | The load lasts up to 2 s longer, until a refusal |
 | `interrupted-snapshots` 10124 at `4b2c371` | Not fully replicated within 30 s | One leader had to send five snapshots of 284 KB in all, none of them twice, and did so without a pause at the scenario's limit of 8 KiB/s. That takes 35 s | The wait outlasts 30 s only while one node has sent at 90% of the limit since its start, and no more than one copy of each region for each follower. With that, the seed passes at its commit |
+| `interrupted-snapshots`, 4 of 1,200 seeds in a later run | A split did not end within 30 s (2), or a disk still differed (2) | The same limit. In each trace one leader sent at about 8 KiB/s for the whole wait, 215 to 250 KB in all. A region does not split during a snapshot | None. These two waits are still 30 s, so such a seed can fail |
 
 ## Three slow disks in turn
 

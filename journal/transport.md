@@ -63,8 +63,8 @@ is not declared dead.
 
 A link that delivers 16 KB/s keeps confirming envelopes, so it gets no relay, and its commits wait in its queue. Cut altogether, it costs less (`storage/slow_link_test.go`).
 
-Not built: a relay once the link's round trip exceeds a second while a relayed ping is quick. A connection that is full of an import looks the same. Each change of the path puts its transactions
-in doubt, and the drained link would look healthy again at once, so it needs a hold-down time and a way to tell the two apart. The server's clients move instead.
+At first not built: a relay once the link's round trip exceeds a second while a relayed ping is quick. A connection that is full of an import looks the same. Each change of the path puts its transactions
+in doubt, and the drained link would look healthy again at once, so it needs a hold-down time and a way to tell the two apart. The server's clients moved instead. It has since been [built](bugs/slow-link-gets-no-relay.md).
 
 ## Failover
 
