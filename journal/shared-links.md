@@ -73,6 +73,9 @@ The `chaos` runs alternated on 3 saturated cores of a busy machine, with a gener
 A log showed why. The fault slows a path after its clients have connected, and heartbeats show only the delay towards the client, so its estimate is about 110 ms of the real 220. Clients left after 1.4 to 1.8 s of silence.
 Counting the growth twice should lower the rate. It was not built, since it would also double the effect of a late process on each failover, and move those clients only after their 2 s.
 
+Three known issues cannot all be fixed by a client, which sees only silence. On a slow path it must leave a paused server within 2 s, but stay through the 2 s in which TCP repairs four losses.
+It must dial four silent servers within 1.6 s to pass a zone, but only one of four that take 900 ms to answer.
+
 ## Constants
 
 Each client lost the limit of its repeated pings, which now back off, and the TypeScript client the cap of its timeout factor. The mechanisms of change 1 and 7 had no named constants.

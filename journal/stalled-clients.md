@@ -81,6 +81,8 @@ All changes of this entry and of gradual-shedding.md, behind HAProxy with round 
 - A stall that ends before a timer is due, or that of a link, still looks like a silent server, and costs about one dial for each client. See `TestKnownIssueRepeatedLossesEndAHealthyConnection`.
   A second timer would notice more stalls, but wakes each client once more a second. The timer of the lease is free, and showed no gain above the noise.
 - A link at 85% does not recover from a stall of 2 s within 50 s. In the model the Go client's `advance` lines after each lapse suffice for that. See `TestKnownIssueNearlyFullLinkStaysCongestedAfterALongStall`.
+  Removing them is not enough. Without `advance` lines the model was still congested after 60 s; without the pings that report a delay it recovered after 34 to 36 s; without both, after 23 s, and not within 60 s of a stall of 5 s.
+  The rest is the 7 dials of each client, which it needs to pass a lost zone.
 - A server that takes over 190 ms for a handshake still costs a further dial, since it cannot be told from a paused one.
 
 ## Packets for each socket

@@ -43,11 +43,12 @@ type connection struct {
 	hasSentMove                   bool
 	clockStepCount                uint32 // of Gateway.clock, when the client was last sent the time
 
-	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
-	moveTime       atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure
-	uploadDeadline atomic.Int64 // see isUploading
-	eventCount     atomic.Int64 // see recordEvent
-	account        account
+	lastReadTime    atomic.Int64 // a time.Duration of Gateway.getTime
+	moveTime        atomic.Int64 // when it was last asked to move, or 0; the highest value after its departure
+	longWaitEndTime atomic.Int64 // until when the retry of a refused call is over maxClientWait away
+	uploadDeadline  atomic.Int64 // see isUploading
+	eventCount      atomic.Int64 // see recordEvent
+	account         account
 	input
 	firstBatchIndex int // socketTable.batchCount when it was added; that table's mutex guards it
 }
@@ -247,6 +248,7 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 func (c *connection) queueRefusal(requestType string, id uint64, failure *function.Error) {
 	response := protocol.Response{Type: protocol.TypeError, ID: id, IsEnded: requestType == protocol.TypeSubscribe, Error: toClientError(failure, c.principal.IsAdmin)}
 	c.gateway.recordOutcome(requestType, response.Error)
+	c.recordRetryDelay(response.Error)
 	c.queueResponse(&response)
 }
 
@@ -298,6 +300,9 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHomes, Homes: rules})
 	}
 	isRefusal := response.Error != nil && response.Timestamp == 0
+	if isRefusal {
+		c.recordRetryDelay(response.Error)
+	}
 	switch { // after a dropped connection, the client would repeat all its requests
 	case isRefusal || request.Type == protocol.TypeMutation && getPayloadBytes(&response) <= maxSmallReplyBytes || c.canQueueReply(&response):
 		c.queueResponse(&response)

@@ -115,6 +115,7 @@ type Gateway struct {
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
 	isIsolated                          atomic.Bool              // see SetIsolated
+	longWaitEndTime                     atomic.Int64             // the highest of the connections
 	isAcceptDeferred                    atomic.Bool              // see socketListener
 	advertisedURLs                      atomic.Pointer[[]string] // see setServerURLs
 	balancer                            membership.Balancer

@@ -75,13 +75,18 @@ func (r *registry) pickForMove(count int, now time.Duration) (picked []*connecti
 			if len(picked) >= count {
 				return picked
 			}
-			moveTime := c.moveTime.Load()
-			if (moveTime == 0 || now-time.Duration(moveTime) >= minAge) && c.moveTime.CompareAndSwap(moveTime, int64(now)) {
+			if c.markPicked(now, minAge) {
 				picked = append(picked, c)
 			}
 		}
 	}
 	return picked
+}
+
+// markPicked fails if the client has left, or was picked for a move within minAge.
+func (c *connection) markPicked(now, minAge time.Duration) bool {
+	moveTime := c.moveTime.Load()
+	return (moveTime == 0 || now-time.Duration(moveTime) >= minAge) && c.moveTime.CompareAndSwap(moveTime, int64(now))
 }
 
 // pickForPing returns the first of a random order that was not picked within protocol.DefaultMaxStaleness, or nil.

@@ -32,9 +32,10 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
+		waiting := g.findWaitingConnections(now, delays)
 		sample := membership.Sample{
 			Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, AdmissionDelay: delays.Admission, QueueingDelay: delays.Queueing,
-			ConnectionCount: g.CountConnections(), IsInMinority: delays.IsInMinority,
+			ConnectionCount: g.CountConnections(), HasWaitingClients: len(waiting) > 0, IsInMinority: delays.IsInMinority,
 		}
 		// A shorter delay may be the round trip of phones, which says nothing about spare capacity.
 		if linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers()); linkDelay >= membership.LateDelay {
@@ -45,6 +46,7 @@ func (g *Gateway) monitorDelays() {
 		g.plan.Store(&plan)
 		g.isAcceptDeferred.Store(plan.IsShedding && delays.Pool >= membership.LateDelay/2)
 		g.metrics.delay.Set(plan.Delay.Seconds())
+		g.sendMoveLines(pickWaitingForMove(waiting, plan.WaitingMoveCount, now), plan.WaitingTargetURLs, 0)
 		g.requestMoves(plan)
 		g.moveEventStreams(int(math.Ceil(plan.StreamShare * float64(sample.ConnectionCount-socketCount))))
 		if g.balancer.URL != "" {
@@ -59,14 +61,17 @@ func (g *Gateway) monitorDelays() {
 	}
 }
 
-// requestMoves shares its writes with the pool. Alone it would get a small part of a CPU quota, and the pool alone may be stalled.
 func (g *Gateway) requestMoves(plan membership.Plan) {
+	g.sendMoveLines(g.registry.pickForMove(plan.MoveCount, g.getTime()), plan.TargetURLs, plan.MaxTargetDelay)
+}
+
+// sendMoveLines shares its writes with the pool. Alone it would get a small part of a CPU quota, and the pool alone may be stalled.
+func (g *Gateway) sendMoveLines(picked []*connection, targetURLs []string, maxTargetDelay time.Duration) {
 	reason := "late"
-	if plan.MaxTargetDelay == 0 {
+	if maxTargetDelay == 0 {
 		reason = "load"
 	}
-	picked := g.registry.pickForMove(plan.MoveCount, g.getTime())
-	line := &protocol.Response{Type: protocol.TypeMove, ServerURLs: plan.TargetURLs, MaxDelayMillis: plan.MaxTargetDelay.Milliseconds()}
+	line := &protocol.Response{Type: protocol.TypeMove, ServerURLs: targetURLs, MaxDelayMillis: maxTargetDelay.Milliseconds()}
 	picked = slices.DeleteFunc(picked, func(c *connection) bool { return !c.queueMove(line) })
 	for _, c := range picked {
 		g.heartbeatFlushes.addConnection(c) // a prompt flush that is already queued may be far behind

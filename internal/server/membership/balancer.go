@@ -47,6 +47,8 @@ type Sample struct {
 	// QueueingDelay is the mean time that a round trip to storage waits in queues and for processors.
 	QueueingDelay   time.Duration
 	ConnectionCount int
+	// HasWaitingClients means that a client waits for seconds, for the retry of a refused call or for the admission of a first run.
+	HasWaitingClients bool
 	// IsInMinority means that the server reaches no majority of the oracle's voters.
 	IsInMinority bool
 }
@@ -60,6 +62,9 @@ type Plan struct {
 	MoveCount      int
 	MaxTargetDelay time.Duration
 	TargetURLs     []string
+	// WaitingMoveCount of the clients that are waiting are also asked to move, to a server with room.
+	WaitingMoveCount  int
+	WaitingTargetURLs []string
 	// StreamShare of the clients that cannot check a target before they leave are disconnected.
 	StreamShare float64
 	// IsShedding means that the server is late, and that its clients are finding better servers.
@@ -104,6 +109,7 @@ type Balancer struct {
 	busyUntil     time.Duration // see Sample.AdmissionDelay
 	impairedUntil time.Duration
 	gradual       gradualShedder
+	waiting       waitingShedder
 }
 
 // Plan takes a Sample at now, a time of host.Host.Now.
@@ -112,7 +118,7 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	defer b.mutex.Unlock()
 	// A process that lacks CPU misses samples, and must not move clients more slowly for that. A single long interval is only a stall.
 	elapsed := max(SampleInterval, now-cmp.Or(b.sampleTime, now))
-	credit, isStarved := b.credit, min(elapsed, b.lastElapsed) >= 2*SampleInterval
+	maxMoveCount, isStarved := int(elapsed/SampleInterval)+b.credit, min(elapsed, b.lastElapsed) >= 2*SampleInterval
 	b.sampleTime, b.lastElapsed, b.credit = now, elapsed, 0
 	delay := min(sample.Delay+b.measureMinorityDelay(now, sample), MaxDelay)
 	// The first late sample may follow a stall that has ended, so it counts as recovering too.
@@ -147,6 +153,9 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 	}
 	count, mean := float64(sample.ConnectionCount-connectionSlack), b.getMeanCount(sample.ConnectionCount, receivers)
 	plan := Plan{Delay: max(delay, min(sample.LoadDelay, 2*maxSpareDelay)), IsAvoided: now < b.impairedUntil || shedsOverload || count > fullFactor*mean}
+	if waitingCount, waitingTargets := b.waiting.planMoves(now, elapsed, sample, view); waitingTargets != nil && delay < LateDelay {
+		plan.IsAvoided, plan.WaitingMoveCount, plan.WaitingTargetURLs = true, min(waitingCount, maxMoveCount), ListURLs(waitingTargets)
+	}
 	// The leases of the receivers trail, so the excess moves over a leaseDuration.
 	moveCount := (count - excessFactor*mean) * float64(elapsed) / float64(leaseDuration)
 	if delay < LateDelay || shedsOverload && len(targets) == 0 && !sample.IsInMinority {
@@ -165,20 +174,21 @@ func (b *Balancer) Plan(now time.Duration, sample Sample, view *View) Plan {
 		moveCount = max(1, min(1, share)*float64(max(b.timelyCount, sample.ConnectionCount)))
 		plan.IsShedding = b.departureTime != 0 && now-b.departureTime <= renewalInterval
 		if plan.IsShedding && isStarved { // a round of moves takes it too long to wait for several
-			credit = math.MaxInt32
+			maxMoveCount = math.MaxInt32
 		}
 		if plan.IsShedding || view.ReadTime >= b.timelyTime+renewalInterval { // a target was timely while this server was late
 			plan.StreamShare = min(1, share)
 		}
 	}
 	if len(targets) == 0 || moveCount <= 0 {
-		return Plan{Delay: plan.Delay, IsAvoided: plan.IsAvoided}
+		plan.MaxTargetDelay, plan.StreamShare, plan.IsShedding = 0, 0, false
+		return plan
 	}
 	if delay >= LateDelay && isRecovering && !sample.IsInMinority {
 		plan.StreamShare = 0
 		return plan // it is still shedding, since its delay may rise again at the next Sample
 	}
-	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), int(elapsed/SampleInterval)+credit), ListURLs(targets)
+	plan.MoveCount, plan.TargetURLs = min(int(math.Ceil(moveCount)), maxMoveCount), ListURLs(targets)
 	return plan
 }
 
@@ -240,7 +250,7 @@ func (b *Balancer) DescribeServer(now time.Duration) Lease {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return Lease{
-		URL: b.URL, WasLate: now < b.lateUntil, WasOverloaded: now < b.busyUntil,
+		URL: b.URL, WasLate: now < b.lateUntil, WasOverloaded: now < b.busyUntil, HasWaitingClients: b.waiting.hasWaitingClients(now),
 		QueueingDelay: new(b.gradual.meanQueueingDelay), IsDegraded: b.gradual.isDegraded(),
 	}
 }

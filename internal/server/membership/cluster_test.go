@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -38,6 +40,8 @@ type modelServer struct {
 	resumes    []modelResume
 	stallUntil time.Duration
 	delay      time.Duration
+	// maxResumeRate, unless it is 0, is how many clients its admission lets resume in a second.
+	maxResumeRate float64
 	// sampleInterval is that of a server which lacks CPU, or 0.
 	sampleInterval time.Duration
 	plan           Plan
@@ -55,6 +59,8 @@ type modelCluster struct {
 	samplesInStall bool
 	// queuesMutations means that a backlog holds back new work instead of pushes.
 	queuesMutations bool
+	// turnDelay, unless it is 0, bounds the delay that resumes show, since callers take turns. Their clients then count as waiting.
+	turnDelay time.Duration
 	// stallInterval is the mean time between two stalls of a server, of 0.3 to 1 s each, or 0.
 	stallInterval        time.Duration
 	moveCount, dialCount int
@@ -98,7 +104,8 @@ func (c *modelCluster) doWork(s *modelServer) {
 		available = 0
 	}
 	s.backlog = min(s.backlog+clientCount*SampleInterval.Seconds(), clientCount*maxBacklogSeconds)
-	for share := max(available/2, available-s.backlog); share > 0 && len(s.resumes) > 0; {
+	maxShare := cmp.Or(s.maxResumeRate, math.Inf(1)) * resumeWork * SampleInterval.Seconds()
+	for share := min(maxShare, max(available/2, available-s.backlog)); share > 0 && len(s.resumes) > 0; {
 		work := min(share, s.resumes[0].work)
 		share, available, s.resumes[0].work = share-work, available-work, s.resumes[0].work-work
 		if s.resumes[0].work == 0 {
@@ -127,6 +134,11 @@ func (c *modelCluster) takeSample(index int, s *modelServer) {
 		sample.Delay, sample.AdmissionDelay = 0, max(s.delay, sample.LoadDelay)
 		sample.LoadDelay = sample.AdmissionDelay
 	}
+	if c.turnDelay > 0 {
+		sample.HasWaitingClients = sample.LoadDelay > 2*time.Second
+		sample.LoadDelay = min(sample.LoadDelay, c.turnDelay)
+		sample.AdmissionDelay = sample.LoadDelay
+	}
 	s.plan = s.Plan(c.now, sample, s.view)
 	if (c.now+time.Duration(index)*SampleInterval)%renewalInterval != 0 {
 		return
@@ -143,16 +155,26 @@ func (c *modelCluster) takeSample(index int, s *modelServer) {
 }
 
 func (c *modelCluster) moveClients(s *modelServer) {
-	for count := s.plan.MoveCount; count > 0 && len(s.clients) > 0 && !c.ignoresMoves; count-- {
+	askClient := func(maxDelay time.Duration, isWaiting bool) {
 		for _, index := range c.random.Perm(len(c.servers)) {
-			if target := c.servers[index]; target != s && c.dial(target, s.plan.MaxTargetDelay) && (s.plan.MaxTargetDelay > 0 || !target.plan.IsAvoided) {
-				c.moveClient(s, c.random.IntN(len(s.clients)), target)
+			if target := c.servers[index]; target != s && c.dial(target, maxDelay) && (maxDelay > 0 || !target.plan.IsAvoided) {
+				clientIndex := c.random.IntN(len(s.clients))
+				if isWaiting || c.turnDelay > 0 && clientIndex < len(s.resumes) { // its resume ends with it
+					s.resumes = s.resumes[:len(s.resumes)-1]
+				}
+				c.moveClient(s, clientIndex, target)
 				s.RecordDeparture(c.now)
-				break
+				return
 			}
 		}
 	}
-	s.plan.MoveCount = 0
+	for count := s.plan.WaitingMoveCount; count > 0 && min(len(s.resumes), len(s.clients)) > 0; count-- {
+		askClient(0, true)
+	}
+	for count := s.plan.MoveCount; count > 0 && len(s.clients) > 0 && !c.ignoresMoves; count-- {
+		askClient(s.plan.MaxTargetDelay, false)
+	}
+	s.plan.MoveCount, s.plan.WaitingMoveCount = 0, 0
 	for index := len(s.clients) - 1; index >= 0 && c.now%time.Second == 0; index-- {
 		if first := c.servers[s.clients[index].firstIndex]; first != s && c.now >= s.clients[index].failbackTime {
 			if s.clients[index].failbackTime = c.drawFailbackTime(); c.dial(first, 0) && !first.plan.IsAvoided {

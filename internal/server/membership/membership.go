@@ -33,6 +33,8 @@ type Lease struct {
 	WasLate bool `json:"late,omitempty"`
 	// WasOverloaded means that new work has lately waited there. See Sample.AdmissionDelay.
 	WasOverloaded bool `json:"overloaded,omitempty"`
+	// HasWaitingClients means that Sample.HasWaitingClients was lately set.
+	HasWaitingClients bool `json:"waiting,omitempty"`
 	// QueueingDelay is the moving average of Sample.QueueingDelay. It is nil from a server up to release 7038974d.
 	QueueingDelay *time.Duration `json:"queueingDelayNs,omitempty"`
 	IsDegraded    bool           `json:"degraded,omitempty"` // see gradualShedder

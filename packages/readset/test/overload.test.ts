@@ -71,3 +71,18 @@ test("the window does not grow without a connection", async () => {
   while (server.attemptCount === 0) await simulation.advanceTime(500);
   assert.ok(server.attemptCount <= 4, `attemptCount is ${server.attemptCount}`);
 });
+
+for (const [hostFault, expectedCount] of [
+  [undefined, 2],
+  ["avoided", 1],
+] as const) {
+  test(`a refused mutation has ${expectedCount} attempts after a reconnect to ${hostFault ? "a busy server" : "one with room"}`, async () => {
+    const { simulation, server, client } = startOverloadedServer();
+    void client.mutate("m:m", {});
+    await simulation.advanceTime(500);
+    if (hostFault) simulation.hostFaults.set("server.invalid", hostFault);
+    simulation.disconnectAll();
+    await simulation.advanceTime(RETRY_AFTER_MS - 1000);
+    assert.deepEqual([client.getConnectionState().status, server.attemptCount], ["connected", expectedCount]);
+  });
+}

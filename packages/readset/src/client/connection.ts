@@ -109,6 +109,11 @@ export class Connection {
     return this.#attempt?.connectedAt !== undefined;
   }
 
+  /** The hello of the current connection has shown a server with room. */
+  get hasServerWithRoom(): boolean {
+    return this.isConnected && hasRoom(this.#attempt!.dialed!);
+  }
+
   get actionTarget(): ActionTarget | undefined {
     const timeMs = this.requireServerTimeMs();
     if (timeMs === undefined) return undefined;

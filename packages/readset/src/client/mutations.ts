@@ -147,6 +147,11 @@ export class MutationQueue {
   }
 
   handleConnect(): void {
+    // The delay of a refusal, of up to 30 s, is for the server that has given it.
+    if (this.connection.hasServerWithRoom) {
+      clearTimeout(this.#retryTimer);
+      this.#retryTimer = undefined;
+    }
     this.#synchronizeStorage();
     this.#sendWindow();
   }
