@@ -134,7 +134,7 @@ func (w *world) retryAtFreshStamp(action string, attempt func(kv.Stamp) error) {
 func omitIngestedKeys(commits []kv.Commit) []kv.Commit {
 	commits = slices.Clone(commits)
 	for index := range commits {
-		commits[index].Writes = slices.DeleteFunc(slices.Clone(commits[index].Writes), func(write kv.Pair) bool { return ingestedSpan.Contains(write.Key) })
+		commits[index].Writes = slices.DeleteFunc(slices.Clone(commits[index].Writes), func(write kv.Pair) bool { return ingestedSpan.Contains(write.Key) || catalogSpan.Contains(write.Key) })
 	}
 	return commits
 }

@@ -68,6 +68,9 @@ func listScenarios() []scenario {
 		{name: "moves-beside-merges", configure: useRegionPairs, run: withColdKeys(runMovesBesideMerges)},
 		{name: "stale-leader-ingestion", configure: useScriptedCommits, run: runStaleLeaderOfIngestion},
 		{name: "rollback", configure: useRollback, run: runRollback},
+		{name: "catalog-under-overlapping", run: withCatalogRecords((*world).runOverlappingFaults)},
+		{name: "catalog-under-changes", run: withCatalogRecords((*world).runFaultsDuringChanges)},
+		{name: "catalog-without-majority", configure: useNoCollection, run: runCatalogWithoutMajority},
 	})
 }
 

@@ -31,6 +31,7 @@ type History struct {
 	Stamps        []FreshStamp
 	Activations   []Activation
 	Reads         []Read
+	Records       []*Record
 	Feeds         []*Feed
 	SkippedSpans  []SkippedSpan
 	ChangeWindows []ChangeWindow
@@ -152,7 +153,7 @@ func (h *History) Check() (Report, error) {
 			report.ResetCount += len(update.Resets)
 		}
 	}
-	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkChanges(m), h.checkPushes(m),
+	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkRecords(), h.checkFeeds(m), h.checkChanges(m), h.checkPushes(m),
 		h.checkPushDelays(m, &report), h.checkStaleNotices(m), h.checkMutationDelays(&report))
 	return report, err
 }

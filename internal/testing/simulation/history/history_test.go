@@ -179,6 +179,10 @@ func TestInvalidHistories(t *testing.T) {
 		{"activation ignored", "catalog version", func(h *History) { h.Activations = []Activation{{Time: 14 * time.Second, CatalogVersion: 1}} }},
 		{"lost write", "exact reads", func(h *History) { h.Reads[0].Result.Pairs = nil }},
 		{"stale read", "exact reads", func(h *History) { h.Reads[0].Stamp.Timestamp = 200 }},
+		{"aborted record", "immutable reads", func(h *History) {
+			h.Records = []*Record{{Value: []byte("committed"), DeletionTime: 1, Reads: []RecordRead{{Time: 2, Value: []byte("aborted")}}}}
+		}},
+		{"absent record", "immutable reads", func(h *History) { h.Records = []*Record{{Value: []byte("committed"), Reads: []RecordRead{{}}}} }},
 		{"missing event", "missing event", func(h *History) { h.Feeds[0].Updates[0].Commits = nil }},
 		{"event below the frontier", "missing event", func(h *History) { h.Feeds[0].Updates[0].Frontier = flatFrontier{timestamp: 200} }},
 		{"miss after a reset", "missing event", func(h *History) {
