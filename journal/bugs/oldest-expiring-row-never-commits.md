@@ -5,5 +5,7 @@
 - **Fix.** It now gets a final `function_timeout` that names the cause, once at least three attempts, and most of its failed ones, were too late, over a third of its remaining time. The error is stored like any refusal, so no
   other attempt commits, and it counts against a rate limit. The attempt of a job fails with it too. The script now ends after 3.4 s.
 - **Rejected.** Running the retry at a future timestamp, or hiding the rows that are about to expire. The commit would then have to fall between two expiries, 0.5 ms apart, to be serializable.
-- **Cost.** A mutation that would have committed by chance after more than 3 s of late attempts now fails. One whose attempts take over a third of its timeout still gets a retryable error.
-- **Test.** `TestMutationOfTheOldestExpiringRowGetsAFinalError`, `TestMutationThatIsLateAFewTimesCommits` and `TestAttemptOfAJobThatIsAlwaysLateFails`.
+- **Cost.** A mutation that would have committed by chance after more than 3 s of late attempts now fails.
+- **Slow runs.** Three attempts that each take over a third of the timeout never fit into one call, so such a mutation stayed retryable. The server now keeps the counts of a call that times out for a minute, and a retry continues them.
+  The attempt that stores the error gets a second beyond the deadline. Deciding after one slow attempt was rejected, since an overload would then fail healthy mutations. A job already repeats a slow attempt with a longer timeout.
+- **Test.** `TestMutationOfTheOldestExpiringRowGetsAFinalError`, `TestSlowMutationThatIsAlwaysLateGetsAFinalErrorInARetry`, `TestMutationThatIsLateAFewTimesCommits`, `TestMutationThatIsLateOnceInEachOutageGetsNoFinalError` and `TestAttemptOfAJobThatIsAlwaysLateFails`.

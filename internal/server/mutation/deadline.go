@@ -20,6 +20,7 @@ type runWatch struct {
 	execution   *execution
 	request     kv.Request
 	fingerprint [16]byte
+	deadline    time.Duration
 	err         error
 	hasEnded    atomic.Bool // set by the end of the run, or by the answer
 }
@@ -32,7 +33,7 @@ func (e *execution) runBody(snapshot function.Snapshot, at kv.Stamp, blocker *ti
 	h := e.executor.transactor.host
 	startTime := h.Now()
 	if e.groupTimer == nil {
-		watch := &runWatch{execution: e, request: e.member.request, fingerprint: e.record.fingerprint, err: kv.ErrUnavailable}
+		watch := &runWatch{execution: e, request: e.member.request, fingerprint: e.record.fingerprint, deadline: e.member.deadline, err: kv.ErrUnavailable}
 		if e.member.isOutcomeUnknown {
 			watch.err = kv.ErrOutcomeUnknown
 		}
@@ -54,7 +55,7 @@ func (e *execution) runBody(snapshot function.Snapshot, at kv.Stamp, blocker *ti
 
 func (w *runWatch) answerAtDeadline() {
 	e := w.execution
-	t, deadline := e.executor.transactor, e.member.deadline
+	t, deadline := e.executor.transactor, w.deadline
 	if w.hasEnded.Load() {
 		return
 	}
@@ -63,7 +64,7 @@ func (w *runWatch) answerAtDeadline() {
 		return
 	}
 	host.Sleep(t.host, max(deadline-t.host.Now(), 0))
-	// A run that ends from now on is past its deadline, so admitAttempt refuses it.
+	// A run that ends from now on is past its deadline, so admitAttempt refuses its writes.
 	if !w.hasEnded.Swap(true) {
 		e.sendAnswer(Reply{}, w.err)
 	}

@@ -54,3 +54,46 @@ func TestMutationThatIsLateAFewTimesCommits(t *testing.T) {
 		f.requireValue(t, newRequest("increment", "a"), "1")
 	})
 }
+
+// No timeout holds minLateCount attempts and the commit of their error.
+func TestSlowMutationThatIsAlwaysLateGetsAFinalErrorInARetry(t *testing.T) {
+	for runTime, maxCallCount := range map[time.Duration]int{3500 * time.Millisecond: 2, 6 * time.Second: 3, 9990 * time.Millisecond: 3} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.store.findFailure = func(transaction *kv.Transaction) error {
+				if len(transaction.Writes) > 0 {
+					return kv.ErrTooLate
+				}
+				return nil
+			}
+			f.catalog.SetProgram(0, functiontest.Program{"slow": newMutation(func(string) (string, string) {
+				time.Sleep(runTime)
+				return "new", "null"
+			})})
+			request := newRequest("slow", "a")
+			for range maxCallCount - 1 {
+				_, err := f.Execute(request, testTimeout)
+				require.True(t, function.ToError(err).Code.IsRetryable(), "%v", err)
+				time.Sleep(testTimeout) // until the run has ended
+			}
+			_, err := f.Execute(request, testTimeout)
+			require.Equal(t, errAlwaysLate, err, "with runs of %v", runTime)
+		})
+	}
+}
+
+func TestMutationThatIsLateOnceInEachOutageGetsNoFinalError(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		request := newRequest("increment", "a")
+		for range 2 * minLateCount {
+			failure := kv.ErrTooLate
+			f.store.findFailure = func(*kv.Transaction) (err error) {
+				err, failure = failure, kv.ErrConflict
+				return err
+			}
+			_, err := f.Execute(request, testTimeout)
+			require.True(t, function.ToError(err).Code.IsRetryable(), "%v", err)
+		}
+		f.store.findFailure = nil
+		f.requireValue(t, request, "1")
+	})
+}

@@ -38,10 +38,10 @@ var errUnconfirmed = errors.New("old data may have caused the error of the run")
 // buildRefusal returns the attempt that confirms the refusal of the only member. runError wraps refusal.
 func (x *transaction) buildRefusal(refusal *function.Error, runError error, snapshot *cache.Snapshot) (*kv.Transaction, error) {
 	only := x.members[0]
-	if only.hasUnstoredCharge() && refusal.Code != errorcode.Internal && x.getTimeout() > 0 {
+	if only.hasUnstoredCharge() && refusal.Code != errorcode.Internal {
 		// The reads of the run may be too large to validate, so a fresh stamp confirms the error. The next attempt stores it with the charge.
 		if x.isStampFresh {
-			only.skipFunction(refusal)
+			only.endWithFailure(refusal, x.host.Now())
 		}
 		x.isConfirmation = true
 		return nil, errUnconfirmed
@@ -60,6 +60,12 @@ func (x *transaction) buildRefusal(refusal *function.Error, runError error, snap
 		return nil, errUnconfirmed
 	}
 	return attempt, nil
+}
+
+// endWithFailure makes the next attempt of m store failure, also if the last run has used up its timeout.
+func (m *member) endWithFailure(failure *function.Error, now time.Duration) {
+	m.skipFunction(failure)
+	m.deadline = max(m.deadline, now+minConfirmationTimeout)
 }
 
 // needsRecord reports whether another attempt of the only member may have committed, or may follow.

@@ -243,3 +243,26 @@ func TestErrorAfterAnUnknownOutcomeLooksForTheRecord(t *testing.T) {
 		f.requireValue(t, newRequestWithGeneratedID("claim", "a"), "true")
 	})
 }
+
+func TestOversizedMutationThatOutlastsItsTimeoutIsCharged(t *testing.T) {
+	for _, runTime := range []time.Duration{testTimeout * 2 / 3, testTimeout * 3 / 2} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			large := &functiontest.Function{IsMutation: true, Body: func(*function.Call) (outcome function.Outcome, _ error) {
+				time.Sleep(runTime)
+				outcome.Writes = []kv.Pair{{Key: []byte("written"), Value: make([]byte, kv.MaxTransactionBytes)}}
+				return outcome, nil
+			}}
+			large.RateLimit = &function.RateLimit{Count: 1, Period: time.Hour}
+			f.catalog.SetProgram(0, functiontest.Program{"large": large})
+			request := newRequest("large", "")
+			for range 2 {
+				_, _ = f.Execute(request, testTimeout)
+				time.Sleep(2 * testTimeout) // until the run has ended
+			}
+			reply, err := f.Execute(request, testTimeout)
+			require.NoError(t, err, "with runs of %v", runTime)
+			require.Equal(t, errorcode.LimitExceeded, reply.Thrown.Code)
+			f.requireFailure(t, newRequest("large", ""), errorcode.RateLimited)
+		})
+	}
+}

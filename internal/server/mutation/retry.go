@@ -45,7 +45,7 @@ func (x *transaction) retryAfter(err error) {
 		m.failureCount++
 	}
 	if len(x.members) == 1 && errors.Is(failure.err, kv.ErrTooLate) {
-		if isLast := x.members[0].recordLateAttempt(failure.now); isLast {
+		if isLast := x.recordLateAttempt(x.members[0], failure.now); isLast {
 			decision.plan.backoff = backoff{}
 		}
 	}
@@ -84,6 +84,7 @@ func (x *transaction) failMembers(maxDeadline time.Duration, err error) {
 		if m.deadline > maxDeadline {
 			return false
 		}
+		x.retainLateness(m)
 		m.fail(err)
 		return true
 	})

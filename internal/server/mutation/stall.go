@@ -44,6 +44,9 @@ func (e BlockedError) Error() string {
 	return fmt.Sprintf("key %q is in a stalled region, or locked by a transaction in doubt", e.key)
 }
 
+// GetKey returns the key that is blocked.
+func (e BlockedError) GetKey() []byte { return []byte(e.key) }
+
 // IsBlocked reports whether cause is known to persist. It waits for at most lockProbeTimeout, and sends no read, since a region
 // limits its waiting reads.
 func (t *Transactor) IsBlocked(cause BlockedError) bool {

@@ -33,12 +33,13 @@ type Transactor struct {
 	// Throttle observes the mutations of clients. Bulk jobs acquire it for each batch.
 	Throttle *throttle.Throttle
 
-	host      host.Host
-	store     kv.Store
-	cache     *cache.Cache
-	metrics   metrics
-	queues    keyQueues
-	slowReads sync.Map // of *kv.SpanSet, by the hash of a request; see swapReservedReads
+	host         host.Host
+	store        kv.Store
+	cache        *cache.Cache
+	metrics      metrics
+	queues       keyQueues
+	slowReads    sync.Map // of *kv.SpanSet, by the hash of a request; see swapReservedReads
+	lateRequests sync.Map // of *lateness, likewise; see retainLateness
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
