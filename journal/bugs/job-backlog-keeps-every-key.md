@@ -5,5 +5,6 @@
 - **Fix.** A backlog keeps about 4,096 keys. Of later jobs it keeps only the span, and reads that again as it drains. If it cannot, the scan returns to the span.
 - **Rejected.** Always moving the scan back: it would pass the whole backlog again for every 4,096 jobs, and delay the jobs of other functions each time.
 - **Cost.** Each function with such a backlog reads the span once more.
-- **Remaining.** The jobs that a lost region or a lock blocks still keep a key each, from their first attempt until the outage ends.
-- **Test.** `TestLongBacklogKeepsABoundedNumberOfKeys`.
+- **Blocked jobs.** Those that a lost region or a lock blocks kept a key each too. A server now keeps 65,536. Of further jobs it keeps the lowest key for each region without a leader, or else for each blocked key, and moves the scan
+  back when that cause ends. One key for all causes was rejected, since the jobs of a short outage would wait for a long one. Those further jobs get no periodic recheck, and one more attempt whenever the scan returns below them.
+- **Test.** `TestLongBacklogKeepsABoundedNumberOfKeys` and `TestBlockedJobsKeepABoundedNumberOfKeys`.

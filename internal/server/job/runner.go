@@ -109,11 +109,13 @@ type Runner struct {
 	mayRunActions atomic.Bool
 	pauseWarnings rate.Sometimes
 
-	mutex        sync.Mutex
-	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
-	deferredJobs []deferredJob
-	functions    map[string]*functionState // by name
-	backlogs     map[string]*backlog       // by function; see addToBacklog
+	mutex             sync.Mutex
+	claims            map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
+	deferredJobs      []deferredJob
+	deferredLimit     int // maxDeferredCount, except in tests
+	deferredOverflows map[blockage]deferredOverflow
+	functions         map[string]*functionState // by name
+	backlogs          map[string]*backlog       // by function; see addToBacklog
 
 	// The task of Run owns these fields.
 	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
@@ -137,6 +139,7 @@ func NewRunner(config Config) *Runner {
 	r := &Runner{
 		Config: config, watcher: newWatcher(config.Store), functions: map[string]*functionState{}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
 		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, backlogs: map[string]*backlog{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
+		deferredLimit: maxDeferredCount, deferredOverflows: map[blockage]deferredOverflow{},
 	}
 	r.pauseWarnings.Interval = pauseWarningInterval
 	r.recurrences.Store(&recurrences{isStored: true})
