@@ -9,5 +9,7 @@
   abandoned run is retried after a commit to its last read set or a deploy. Otherwise it is retried after 5 s for each of its abandoned runs, and not while one of its function computes. Its retries stop while the function has 128 abandoned
   runs, or two that compute (one, below four processors). The read set of the abandoned run would be a better trigger, but reading it needs a lock in every table call.
 - **Remaining.** Go cannot stop a goroutine, so a query that has reached those bounds keeps its error until such a run ends or the server restarts.
+- **Tried** for fewer than four processors: allowing a retry beside one looping run. It never starts, since the pool caps the long jobs of a caller at half of the processors. Lifting that cap would let a second loop take the
+  last core of two, and so trade the error of one query for the latency of all.
 - **Cost.** Two uncontended locks for each run of a Go query; not measured.
-- **Test.** `TestBlockedGoQueryRunsAgain`, and the other tests of internal/server/scheduler/abandonment_test.go.
+- **Test.** `TestBlockedGoQueryRunsAgain`, and the other tests of internal/server/scheduler/abandonment_test.go. `TestKnownIssueLoopingGoQueryIsNotRetried` is expected to fail.

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/server/patch"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // stuckFunction is the query "stuck", and the watchdog.CPUMonitor of its process. A run that reads a value with the prefix "block"
@@ -158,5 +161,20 @@ func TestGroupSkipsABarrierWhoseRunBlocks(t *testing.T) {
 		sleepFor(time.Minute)
 		require.Positive(t, stuck.blockedCount.Load())
 		require.Contains(t, r.getEvents(), "new|")
+	})
+}
+
+func TestKnownIssueLoopingGoQueryIsNotRetried(t *testing.T) {
+	runStuckFixture(t, 3, func(t *testing.T, f *fixture, _ *stuckFunction) {
+		r := f.subscribe(newRequest("stuck", "a"))
+		f.write("a", "loop")
+		f.write("a", "new")
+		sleepFor(10 * time.Minute)
+		var violation error
+		if events := r.getEvents(); !slices.Contains(events, "new") {
+			require.Contains(t, events, "function_timeout")
+			violation = fmt.Errorf("the events are %q, although a run would now return", events)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
