@@ -1,4 +1,4 @@
-.PHONY: build generate generate-protobuf check-generated test test-quick test-go test-race test-typescript test-alternatives test-alerts test-manifests test-upgrade lint
+.PHONY: build generate generate-protobuf check-generated test test-quick test-go test-race test-typescript test-alternatives test-alerts test-manifests test-upgrade test-memory lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
@@ -64,6 +64,11 @@ test-alternatives:
 PREVIOUS_RELEASE := 7038974d
 test-upgrade: node_modules/.package-lock.json bin/readset-$(PREVIOUS_RELEASE)
 	go test -count 1 -tags rollingupgrade ./internal/testing/integration -v -run TestRollingUpgrade -previous-binary "$(CURDIR)/bin/readset-$(PREVIOUS_RELEASE)"
+
+# Fills processes of 1 GiB, and checks their peaks. The pools of 32 processors on four cores hold the most memory. Needs 5 GiB of it, and 10 GB of disk.
+MEMORY_TEST_CORES ?= 0-3
+test-memory: node_modules/.package-lock.json
+	CGO_ENABLED=0 go test -count 1 -timeout 30m -tags rollingupgrade -exec 'env GOMAXPROCS=32 taskset -c $(MEMORY_TEST_CORES)' ./internal/testing/integration -v -run TestMemoryBudget
 
 bin/readset-$(PREVIOUS_RELEASE):
 	source_directory=$$(mktemp -d) && trap 'rm -rf "$$source_directory"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -xC "$$source_directory" && \

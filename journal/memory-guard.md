@@ -37,10 +37,36 @@ first, and has the free pages returned if they are in its way.
 
 Storage needs no reservations. A worker sends a reply above 64 KiB itself, the reads that run divide a 64th of the budget without the cache among their replies, and the backlog of a connection is a list of buffers.
 
+## Allocations that grow with input
+
+Peak MiB of a server with `--memory 1GiB` and a full cache, with 32 processors on four busy cores, in one run each. These are cases of `TestMemoryBudgetHoldsForLargeAllocations`.
+
+| Concurrent calls | Before | After |
+|---|---|---|
+| 2 queries and 2 actions with heaps of 400 MiB | 1,373 | 903 |
+| 2 results of one string of 400 MiB | 1,170 | 702 |
+| 4 results of 100 MiB of control characters | 5,926 | 745 |
+| 32 results of 60 MiB from a heap of 1 MiB | 2,053 | 848 |
+| 2 inserts of a string of 400 MiB | 1,156 | 658 |
+| 8 actions that pass 60 MiB to a query | 1,266 | 942 |
+| 32 fetches of 15 MiB beside 32 heaps of 400 MiB | 1,488 | 902 |
+
+These stayed within the budget with the guard, and were not measured without it:
+
+| Load | Largest store | Server |
+|---|---|---|
+| 400 MB of writes beside 16 unread change streams and a paused follower; then its catch-up | 871 | 842 |
+| 8 imports of rows of 1.9 MB | 887 | 862 |
+| 8 exports | 974 | 860 |
+| 200 requests of 4 MB to a route that answers with 15 MiB | 832 | 909 |
+| A deploy of 55 modules that each import a package of 3 MB, and their calls | 325 | 944 |
+
 ## Failed attempts
 
 - **Checking only the held bytes for the Go heap.** 32 results of 60 MiB reached 1,084 MiB. Garbage was still resident, and the runtime neither assists nor returns pages while its CPU limiter is on. Such allocations now count against the resident bytes, until they are made.
 - **Refusing every run at the limit.** Of 32 queries with heaps of 400 MiB, none finished within 10 s, since each retry displaced the others. The first run that is refused now waits for a second while the others end, and 7 finished.
+- **Treating the load of a bundle like any run.** That deploy was accepted, and then its functions did not load: the deploy kept the code that it had checked, beside the copy that serves. It now drops that code
+  (`TestDeployHoldsOneCopyOfItsCode`). A bundle is decoded as a stream, and a load waits for memory, apart from the parts of runs.
 - **Relying on the smaller block cache in storage.** Its blocks are small, so up to 140 MiB of what it gave up stayed in partly used spans, which a large buffer cannot use.
 
 ## Cost
@@ -48,4 +74,5 @@ Storage needs no reservations. A worker sends a reply above 64 KiB itself, the r
 - A function that needs more than the budget leaves gets `overloaded` each time, where it took the process beyond `--memory`.
 - An action whose heap cannot grow waits 5 s, and then fails; it failed at once. One action at a time may exceed the part of their heaps, or all would wait for each other.
 - A process that is above 80% of its budget has a smaller cache. The cost in throughput was not measured.
+- A bundle that does not fit beside the loaded ones is refused at its deploy. A server keeps the bundles of its last four catalog versions until it restarts.
 - What a Go function allocates is measured, so that other work yields to it, but it cannot be refused.

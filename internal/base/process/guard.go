@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -114,6 +115,18 @@ func TryReserveHeap(byteCount int) bool {
 // A reservation needs no release, since the next collection measures what remains of it.
 func ReserveHeap(byteCount int) bool {
 	return processGuard.Load().reserve(memoryRequest{byteCount: int64(byteCount)})
+}
+
+// AwaitHeap repeats ReserveHeap until that succeeds, or returns the cause with which ctx has ended.
+func AwaitHeap(ctx context.Context, byteCount int) error {
+	for !ReserveHeap(byteCount) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(adjustmentInterval):
+		}
+	}
+	return nil
 }
 
 // AllocateHeap is ReserveHeap for one large allocation, for which it also makes room among the resident pages. It calls

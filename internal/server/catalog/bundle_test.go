@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -109,6 +111,30 @@ func TestPreviousVersionServesWhileASlowBundleLoads(t *testing.T) {
 	require.NoError(t, <-deployed)
 	require.Equal(t, `"plain2"`, node.MustCall(t, "items:version", ""))
 	require.EqualValues(t, 2, loadCount.Load())
+}
+
+func TestDeployHoldsOneCopyOfItsCode(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(0).Close()
+	var checked weak.Pointer[versionedCode]
+	var loadCount atomic.Int32
+	isCheckedCodeFreed := make(chan bool, 1)
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		code, err := loadBundle(bundle)
+		switch {
+		case string(bundle) == "plain":
+		case loadCount.Add(1) == 1:
+			time.Sleep(300 * time.Millisecond) // so that the deploy waits for the second load
+			wrapped := &versionedCode{code}
+			checked, code = weak.Make(wrapped), wrapped
+		default:
+			runtime.GC()
+			isCheckedCodeFreed <- checked.Value() == nil
+		}
+		return code, err
+	}})
+	require.NoError(t, c.deploy(node, "plain2"))
+	require.True(t, <-isCheckedCodeFreed)
 }
 
 // versionedCode stands for a compressed bundle.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
@@ -66,7 +67,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 	if versioned, hasMinimum := code.(versionedCode); hasMinimum && c.Store.GetClusterVersion() < versioned.GetMinClusterVersion() {
 		return Deployment{}, newRefusal("the size or the features of this bundle need cluster version %d; finish the upgrade of the cluster, and deploy again", versioned.GetMinClusterVersion())
 	}
-	deployed := newComponent(hashContent(bundle), code)
+	deployed, declared := newComponent(hashContent(bundle), code), code.GetDefinition()
 	var chunks []kv.Pair
 	for chunk := range slices.Chunk(bundle, bundleChunkBytes) {
 		chunks = append(chunks, kv.Pair{Key: getChunkKey(deployed.Version, len(chunks)), Value: chunk})
@@ -78,15 +79,16 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		if c.GoApp == nil {
 			next.Go = component{} // the cluster has moved to servers without Go code
 		}
-		definition, err := c.adoptSharedTables(code.GetDefinition(), current.Active.Layout.GetDefinition(), next.Go)
+		definition, err := c.adoptSharedTables(declared, current.Active.Layout.GetDefinition(), next.Go)
 		if err != nil {
 			return release{}, err
 		}
 		return c.completeRelease(next, current, definition, next.Go.Tables)
 	}
 	started := &rollout{
-		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, plan: plan,
+		Catalog: c, DeployOptions: options, chunks: chunks, needsPreload: needsPreload, plan: plan,
 		localStartTime: startTime, knownTimestamp: knownTimestamp,
+		listBundleSignatures: sync.OnceValues(func() ([]signature, error) { return listSignatures(code) }),
 	}
 	if c.MayReadIndex != nil {
 		started.mayReadIndex = func(name string) bool { return c.MayReadIndex(bundle, name) }

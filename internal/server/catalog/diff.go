@@ -111,9 +111,10 @@ func listSignatures(code Code) ([]signature, error) {
 	return signatures, nil
 }
 
-// listSignatures returns the functions of both languages. bundle is the part of r.TypeScript that loaded.
-func (r *release) listSignatures(bundle Code) ([]signature, error) {
-	signatures, err := listSignatures(bundle)
+// listSignatures returns the functions of both languages. listBundleSignatures returns those of the part of r.TypeScript that loaded.
+func (r *release) listSignatures(listBundleSignatures func() ([]signature, error)) ([]signature, error) {
+	signatures, err := listBundleSignatures()
+	signatures = slices.Clone(signatures)
 	if r.comparedGoSignatures != nil {
 		signatures = append(signatures, r.comparedGoSignatures...)
 	} else {

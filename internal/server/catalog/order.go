@@ -71,7 +71,7 @@ func (r *rollout) setStartTime(at kv.Stamp) (err error) {
 // one of its language, and after the deploy in progress.
 func (r *rollout) recordStartTime(next *record) bool {
 	latest := &next.TypeScriptStartTime
-	if r.bundle == nil {
+	if r.listBundleSignatures == nil {
 		latest = &next.GoStartTime
 	}
 	if r.StartTime <= *latest || next.Target != nil && r.StartTime <= max(next.TypeScriptStartTime, next.GoStartTime) {

@@ -30,9 +30,11 @@ type rollout struct {
 	*Catalog
 	DeployOptions
 	// plan derives the release from the current record. It is called again if that record is replaced.
-	plan   func(current *program, at kv.Stamp) (release, error)
-	bundle Code      // of the release, or nil if it keeps the current one
-	chunks []kv.Pair // of bundle
+	plan func(current *program, at kv.Stamp) (release, error)
+	// listBundleSignatures is nil if the release keeps the current bundle. It drops the checked code at its first call, since a server
+	// may have no memory for that beside the copy that it loads.
+	listBundleSignatures func() ([]signature, error)
+	chunks               []kv.Pair // of bundle
 	// mayReadIndex is nil if the new code may read every index that it declares.
 	mayReadIndex func(name string) bool
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
@@ -160,7 +162,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	}
 	r.awaitsRewrite = next.DefersExtensions
 	r.planned, r.deployed = next, next.TypeScript
-	if r.bundle == nil {
+	if r.listBundleSignatures == nil {
 		r.deployed = next.Go
 	}
 	// After a hotfix, the active code may declare an index that is not active.
@@ -173,11 +175,16 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		}
 		return err
 	}
-	activeSignatures, err := stored.Active.listSignatures(active.code)
+	listActive := func() ([]signature, error) { return listSignatures(active.code) }
+	activeSignatures, err := stored.Active.listSignatures(listActive)
 	if err != nil {
 		return err
 	}
-	signatures, err := next.listSignatures(cmp.Or(r.bundle, active.code))
+	listNext := r.listBundleSignatures
+	if listNext == nil {
+		listNext = listActive
+	}
+	signatures, err := next.listSignatures(listNext)
 	if err != nil {
 		return err
 	}

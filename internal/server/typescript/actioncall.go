@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/server/function"
@@ -57,15 +56,11 @@ func (c *actionCall) addMemory(byteCount int) error {
 		return err
 	}
 	c.chargedBytes += byteCount
-	const maxUnreservedBytes, retryInterval = 256 << 10, 250 * time.Millisecond
-	for byteCount > 0 && c.chargedBytes > maxUnreservedBytes && !process.ReserveHeap(byteCount) {
-		select {
-		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
-		case <-time.After(retryInterval):
-		}
+	const maxUnreservedBytes = 256 << 10
+	if byteCount <= 0 || c.chargedBytes <= maxUnreservedBytes {
+		return nil
 	}
-	return nil
+	return process.AwaitHeap(c.ctx, byteCount)
 }
 
 func (i *instance) startCall(arguments []quickjs.Value) (quickjs.Value, error) {

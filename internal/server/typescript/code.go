@@ -80,6 +80,8 @@ func Load(encodedBundle []byte, logger *slog.Logger) (*Code, error) {
 
 func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Limits) (*Code, error) {
 	code := &Code{logger: logger, limits: limits, moduleFailures: map[string]error{}}
+	code.limits.Budget = loadHeapBudget
+	defer func() { code.limits = limits }()
 	decoded, err := decodeBundle(encodedBundle)
 	if err != nil {
 		return code, err
@@ -89,17 +91,25 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 		return code, errors.New("the bundle has no schema")
 	}
 	var (
-		recurrences  []recurrence.Declaration
-		firstFailure error
+		recurrences                 []recurrence.Declaration
+		firstFailure, memoryFailure error
 	)
-	for _, source := range decoded.Modules {
+	for index, source := range decoded.Modules {
+		decoded.Modules[index].Code = "" // which its bytecode replaces
 		for method, version := range contextMethodVersions {
 			if strings.Contains(source.Code, method) {
 				code.contextVersion = max(code.contextVersion, version)
 			}
 		}
 		var declarations []recurrence.Declaration
-		jobsText, err := code.addModule(source)
+		jobsText, err := []byte(nil), memoryFailure
+		if err == nil {
+			jobsText, err = code.addModule(source)
+		}
+		if errors.Is(err, quickjs.ErrBudgetExhausted) { // each further module would wait as long
+			memoryFailure = fmt.Errorf("the server's --memory leaves no room to load module %q", source.Name)
+			err = memoryFailure
+		}
 		if err != nil {
 			code.moduleFailures[source.Name] = err
 		} else if declarations, err = parseRecurrences(jobsText); err != nil {

@@ -1,10 +1,16 @@
 package typescript
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/readset/readset/internal/base/process"
 )
 
 // The formats of a stored bundle. A format includes what the runtime expects of the library in the bundle.
@@ -69,16 +75,31 @@ func decodeBundle(encoded []byte) (decoded bundle, err error) {
 }
 
 func decompressModules(compressed []byte) ([]bundledModule, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxUncompressedBytes))
+	decoder, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderMaxMemory(maxUncompressedBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
-	text, err := decoder.DecodeAll(compressed, nil)
-	if err != nil {
-		return nil, err
-	}
 	var plain bundle
-	err = json.Unmarshal(text, &plain)
+	err = jsonv2.UnmarshalRead(&bundleReader{source: decoder}, &plain)
 	return plain.Modules, err
+}
+
+// bundleReader ends the text of a bundle at maxUncompressedBytes, or once the process has no memory for its modules.
+type bundleReader struct {
+	source    io.Reader
+	byteCount int
+}
+
+func (r *bundleReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if r.byteCount += count; r.byteCount > maxUncompressedBytes {
+		return 0, fmt.Errorf("its modules exceed the limit of %d bytes", maxUncompressedBytes)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), loadHeapBudget.WaitTime)
+	defer cancel()
+	if process.AwaitHeap(ctx, count) != nil {
+		return 0, fmt.Errorf("its modules have over %d bytes, for which the server's --memory leaves no room", r.byteCount)
+	}
+	return count, err
 }

@@ -28,6 +28,9 @@ var defaultLimits = quickjs.Limits{
 // that is in use.
 var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes, WaitTime: 5 * time.Second}
 
+// loadHeapBudget keeps the runs in progress from failing the load of a module, whose functions would then be unavailable.
+var loadHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes, WaitTime: 5 * time.Second}
+
 var heapBudgetSetting sync.Once
 
 // SetHeapBudget sets the memory that the large heaps of this process share, but to no less than the limit of one run.

@@ -111,7 +111,11 @@ func TestMemoryBudgetHoldsForLargeAllocations(t *testing.T) {
 			}
 			require.NoError(t, callers.Wait())
 			duration := time.Since(startTime)
-			outcome, err := post(test.calls[0], 0)
+			var outcome string
+			waitUntil(t, "the call is admitted by itself", func() bool { // as a client retries
+				outcome, err = post(test.calls[0], 0)
+				return err != nil || outcome != "overloaded"
+			})
 			require.NoError(t, err)
 			assert.Equal(t, test.expectedOutcome, outcome)
 			peak := readPeakMebibytes(t, server)
