@@ -48,14 +48,12 @@ that names the unambiguous spelling costs its reader a minute, and wrong rows ma
 
 | Form | Rule | Unambiguous spelling |
 |---|---|---|
-| `a \|\| b` as a value | Fails for a condition or a range on the left, wherever it was stored, unless `b` is a literal. A field fails at its first falsy value | `q.or(a, b)`, or `a ?? b` |
+| `a \|\| b` as a value | Fails for a condition on the left, wherever it was stored, unless `b` is a literal, `q.and()`, or a variable that is falsy or a part of `a`. A field fails at its first falsy value | `q.or(a, b)`, or `a ?? b` |
 | `field ?? literal` | Fails at the first row without a value | A filter on the row |
-| `a && b` as a value | Fails if both are expressions, and `b` does not contain `a` | `q.and(a, b)` |
-| `!a` as an operand of the builder | Fails | `q.not(a)` |
-| Two constants, of which the first is a string that names a field | Fails unless it is inside a `q.or` that reads a field, where `q.eq(role, "admin")` is common | `q.field(name)`, or `===` |
+| Two constants, of which the first is a string that names a field | Fails in a filter without a field | `q.field(name)`, or `===` |
 | A narrower range that is built but not returned | Accepted if the flow graph leads from it to a `return` of the range function | |
 
-The first three need no flow graph: the compiler checks each such operator of the app whose result is kept. One of them costs 50 to 80 ns more, in three alternating runs of a loop on a shared machine.
+The first two need no flow graph: the compiler checks each such operator of the app whose result is kept. One of them costs 50 to 80 ns more, in three alternating runs of a loop on a shared machine.
 `BenchmarkDispatch/loads:loadBoard` showed no change beyond its noise (68, 94 and 71 µs before; 98, 81 and 70 after).
 
 | Option | Verdict |
@@ -64,14 +62,12 @@ The first three need no flow graph: the compiler checks each such operator of th
 | Evaluate the right operand too, and fail only at a row where the two meanings differ | Runs code that JavaScript skips, and lets a program pass its tests and fail on later data |
 | Every test of an expression fails, as in SQLAlchemy | Refuses `list.filter(Boolean)` and `if (!condition)`, with which most dynamic filters are built |
 | Every comparison of two constants fails | Refuses `q.or(q.eq(args.state, "all"), ...)`, which the types allow and which is common |
+| The same rule for `\|\|` on ranges, and for `&&` and `!` on stored conditions | Built, and undone: an independent test found `(depot && q.eq("depot", depot)) \|\| q`, `c && isCheap(q)` and `!c \|\| c` refused |
+| A string that names a field fails anywhere outside `q.or` | Built, and undone: `q.and(q.neq(role, "none"), ...)` then worked until a role equalled the name of a field |
 
-## What keeps JavaScript's meaning
+## What remains
 
-These are accepted, and the manual defines them. A programmer who means something else gets no error.
+- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
+- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): the twins of the first three rules, of which `condition || fallback` is the common one; and a range that reaches the `return` only through a helper or a named property.
 
-- `if`, `?:`, `??` and `=== undefined` on a value that could also be something else ask whether there is an expression. So `coalesce(q.field("a"), q.field("b"))` with `??` in a helper chooses the first field for every row.
-- Inside a `q.or` that reads a field, a string from data is a constant, even if it names a field.
-
-A range that reaches the `return` only through a helper or a named property is still taken for a dropped one.
-
-Ten cases of `TestPredicateMayTestWhetherItHasAnExpression` were such twins, and now have the unambiguous spelling.
+Eight cases of `TestPredicateMayTestWhetherItHasAnExpression` were such twins. They now have the unambiguous spelling, and their forms have moved to the second test.

@@ -20,11 +20,12 @@
 - **Found by** an independent test of the first fix.
 - **Symptom.** The action still succeeded without the rest of a callback that waited only for a timer, or was in an ignored `Promise.allSettled` or `helper().then(f).catch(log)`.
 - **Cause.** Code counted only if nothing had a reaction on its promise, so whatever was not recognized was dropped.
-- **Fix.** The default is reversed. The engine tracks every call of an async function and every callback of `then` and `finally`, and the action continues, with its timers, until none is left that can be resumed. Two kinds are exempt, and each needs evidence:
-  - A loser: the reactions lead from its promise to the resolve function of a settled promise, as `Promise.race` and `any` leave them, or to a closure over that of a rejected promise, as helpers for timeouts do.
-  - An endless loop: the bytecode has no path from an `await` to a `return` or `throw`. Such a heartbeat stops when it waits only for a timer, as 7038974d documents.
-- **Rejected, by argument.** Failing the action instead of waiting fails a heartbeat that has been told to stop. A closure over the resolve function of a *fulfilled* promise is no evidence, since a task may signal its start that way.
-- **What still stops,** as 7038974d documents: the loser of a race, a plain timer that no such code waits for, and a `fetch` whose response nothing reads. A timer that the app has forgotten to clear cannot be told from the second.
-- **Cost.** The answer waits for that code, also for the rest of a `Promise.all` whose rejection the handler has caught. A background loop whose exit is never taken runs until the action's timeout.
-  A chain of 2,000 ignored `then` took 1.4 s, against 0.4 s when awaited, in one run.
+- **Fix.** The engine tracks every call of an async function and every callback of `then` and `finally`. Such code is exempt only if it has lost a race: the reactions lead from its promise to the resolve function of a
+  settled promise, or to a closure over one. The action continues for the rest while a call is in progress; for a callback, only if it follows a call. It also waits for the timers of an async function that `forEach` or `map` has
+  called, unless the bytecode has no path from an `await` to a `return` or `throw`.
+- **Failed attempt.** Waiting for the timers of all such code. An independent test found ten programs of 7038974d that then waited for a leftover timer or reached their timeout: `sleep(30000).then(() => controller.abort())`, an unused
+  deadline, a heartbeat with a flag, and a recursive one, whose job repeated its effects.
+- **Still open** (`TestKnownIssueActionDropsCodeThatWaitsOnlyForATimer`). Other code that waits only for a timer stops, as 7038974d documents. `sleep(1000).then(save)` without an `await` equals the watchdog `sleep(60000).then(markSlow)`
+  that relies on that rule, so running the timers ahead to see whether they lead to a call would not separate them either.
+- **Cost.** The answer waits for the calls of that code, also for the rest of a `Promise.all` whose rejection the handler has caught, and for a `fetch` that a library such as RxJS has timed out without aborting it.
 - **Test.** The same file. `TestActionFailsIfNothingHandlesACallAfterItsEnd` expected an ignored chain and `Promise.all` to fail; they now complete, and it uses the loser of a race.

@@ -231,15 +231,12 @@ func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value,
 }
 
 // resumeWork handles one event after the handler has returned, or returns quickjs.ErrPending if work is not to be resumed.
-// An endless loop stops when it waits only for a timer. Intervals run only as a last resort, since they may start work for ever.
+// Only the callback for an element is known not to be a heartbeat or a timeout, so no other work is resumed by a timer alone.
 func (i *instance) resumeWork(work quickjs.PendingWork) error {
-	if work == quickjs.NoWork || work == quickjs.EndlessWork && len(i.action.calls) == 0 {
-		return quickjs.ErrPending
+	if work == quickjs.ElementWork || work == quickjs.BackgroundWork && len(i.action.calls) > 0 {
+		return i.handleNextEvent(true)
 	}
-	if err := i.handleNextEvent(true); !errors.Is(err, quickjs.ErrPending) {
-		return err
-	}
-	return i.handleNextEvent(false)
+	return quickjs.ErrPending
 }
 
 // awaitRemainingCall waits for a call for which no pending work waits.

@@ -21,9 +21,8 @@ var (
 	secondLiteralPattern = regexp.MustCompile("^[^,]*,\\s*[\"'`]")
 )
 
-func (i *instance) checkOperand(use quickjs.OperandUse, operand, other quickjs.Value) error {
-	_, err := i.callRuntime("checkOperand", quickjs.NewNumber(float64(use)), operand, other)
-	return err
+func (i *instance) checkOperand(use quickjs.OperandUse, operand, other quickjs.Value) (quickjs.Value, error) {
+	return i.callRuntime("checkOperand", quickjs.NewNumber(float64(use)), operand, other)
 }
 
 // classifyConstant implements Host.classifyConstant. Any data may equal the name of a field, as in q.eq(user.role, "admin"). So a

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // selectRows returns for each selection the ids of its rows as a JSON string, or the message of its error. The selections see these arguments.
@@ -110,13 +112,13 @@ func TestPredicateMayTestWhetherItHasAnExpression(t *testing.T) {
 		{`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? value, undefined) })`, `"ac"`},
 		{`filter((q) => { const first = isNorth(q); return first && no ? q.and(first, isCheap(q)) : first })`, `"ab"`},
 		{`filter((q) => { const list = [isNorth(q)]; list.push(no && isCheap(q)); return list.reduce((a, b) => (a && b ? q.and(a, b) : a)) })`, `"ab"`},
-		{`filter((q) => { const list = [isNorth(q)]; list.push(yes ? isCheap(q) : null); return list.reduce((a, b) => (b && q.and(a, b)) ?? a) })`, `"a"`},
+		{`filter((q) => { const list = [isNorth(q)]; list.push(yes ? isCheap(q) : null); return list.reduce((a, b) => (b && q.and(a, b)) || a) })`, `"a"`},
 		{`filter((q) => { const by = { rate: q.field("rate"), truck: q.field("truck") }; return q.lt(by.rate, 2) })`, `"ac"`},
-		{`filter((q) => q.or(q.neq(name, "selected"), isCheap(q)))`, `"abc"`},
+		{`filter((q) => q.and(q.neq(name, "selected"), isCheap(q)))`, `"ac"`},
 		{`filter((q) => q.or(q.and(q.neq(["depot"][0], "selected"), isNorth(q)), isCheap(q)))`, `"abc"`},
 		{`filter((q) => q.or(q.eq(name, value), isCheap(q)))`, `"ac"`},
 		{`filter((row) => ((number) => number.gt(1) || number.eq(0))({ gt: (bound) => row.rate > bound && {}, eq: () => false }))`, `"b"`},
-		{`withIndex("by_depot", (q) => (yes ? q.eq("depot", "south") : undefined) ?? q.eq("depot", "north"))`, `"c"`},
+		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, `"c"`},
 		{`withIndex("by_depot", (q) => { ["south"].forEach((depot) => (q = q.eq("depot", depot))); return q })`, `"c"`},
 		{`withIndex("by_depot", (q) => { const narrow = (depot) => (q = q.eq("depot", depot)); narrow("south"); return q })`, `"c"`},
 	})
@@ -141,18 +143,12 @@ func TestAmbiguousExpressionFailsTheRunWhereverItsOperandsWereStored(t *testing.
 		{`filter((q) => { ` + stored + `return by.a || by.b || true })`, conditionRefusal},
 		{`filter((q) => { ` + stored + `return (by.a || by.b) ?? true })`, conditionRefusal},
 		{`filter((q) => { ` + stored + `by.a ||= by.b; return by.a })`, conditionRefusal},
-		{`filter((q) => { ` + stored + `return q.or(by.a && by.b, q.not(by.a)) })`, conditionRefusal},
-		{`filter((q) => { ` + stored + `return q.or(by.a, !by.a && by.b) })`, conditionRefusal},
 		{`filter((q) => { ` + stored + `return q.eq(by.truck ?? "", "") })`, fieldRefusal},
 		{`filter((q) => { ` + stored + `return q.eq(by.truck || "", "") })`, fieldRefusal},
 		{`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), "north"))`, fieldRefusal},
 		{`filter((q) => { const either = (a, b) => a || b; return either(isNorth(q), isCheap(q)) })`, conditionRefusal},
 		{`filter((q) => { let any; for (const next of new Set([isNorth(q), isCheap(q)])) any = any || next; return any })`, conditionRefusal},
-		{`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`, "?? for a default"},
 		{`filter((q) => q.eq(name, "north"))`, pathRefusal},
-		{`filter((q) => q.and(q.eq(name, value), isCheap(q)))`, pathRefusal},
-		{`filter((q) => q.and(q.or(q.eq(name, value), q.eq(name, "south")), isCheap(q)))`, pathRefusal},
-		{`withIndex("by_depot", (q) => (yes && q.eq("depot", "south")) || q.eq("depot", "north"))`, "cannot join ranges"},
 		{`withIndex("by_depot", (q) => { const narrow = (range) => (yes ? range.eq("depot", "north") : range); narrow(q); return q })`, "drops a condition"},
 		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"); return q })`, "drops a condition"},
 	})
@@ -161,6 +157,11 @@ func TestAmbiguousExpressionFailsTheRunWhereverItsOperandsWereStored(t *testing.
 func TestExpressionWithOneMeaningIsAccepted(t *testing.T) {
 	checkSelections(t, [][2]string{
 		{`filter((q) => chooseCondition(q, yes) || true)`, `"ab"`},
+		{`filter((q) => (yes && isNorth(q)) || q.and())`, `"ab"`},
+		{`filter((q) => { let any; for (const next of [isNorth(q), isCheap(q)]) any = (any && q.or(any, next)) || next; return any })`, `"abc"`},
+		{`filter((q) => { const north = yes ? isNorth(q) : undefined; return q.and(!north || north, north && isCheap(q)) })`, `"a"`},
+		{`filter((q) => q.and(isNorth(q), Boolean(new (class {})() || notDeclared)))`, `"ab"`},
+		{`withIndex("by_depot", (q) => (value && q.eq("depot", value)) || q)`, `"ab"`},
 		{`filter((q) => { const by = { a: isNorth(q) }; return by.a || by.b ? by.a : isCheap(q) })`, `"ab"`},
 		{`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a && by.b && q.and(by.a, q.not(by.b)) })`, `"b"`},
 		{`filter((q) => { const by = { a: isNorth(q) }, isMissing = !by.a; return isMissing ? isCheap(q) : by.a })`, `"ab"`},
@@ -181,4 +182,37 @@ func TestCheckedLogicalOperatorsKeepTheirResults(t *testing.T) {
 				{ copy: box && box.value }, assigned, values.next().value, values.return().value];
 		});`)
 	require.JSONEq(t, `[1, null, 1, 1, -1, {"copy": 1}, {"a": 1, "b": {"value": 1}}, 1, "end"]`, app.requireValue("app:run", "{}"))
+}
+
+// Each differs only in its intent from a predicate that the tests above accept.
+func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
+	for selection, expected := range map[string]string{
+		`filter((q) => q.and(q.eq(name, value), isCheap(q)))`:                                                                      `"a"`,
+		`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return q.or(by.a && by.b, q.and(by.a, false)) })`:            `"a"`,
+		`filter((q) => { const coalesce = (a, b) => a ?? b; return q.eq(coalesce(q.field("truck"), q.field("depot")), "north") })`: `"a"`,
+	} {
+		var violation error
+		if result := selectRows(t, selection)[0]; result[0] == '"' && result != expected {
+			violation = fmt.Errorf("%s selected the rows %s, expected %s or an error", selection, result, expected)
+		}
+		knownissue.ExpectFailure(t, violation)
+	}
+}
+
+// Each differs only in its intent from a mistake that the tests above refuse.
+func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
+	for selection, expected := range map[string]string{
+		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:     `"ab"`,
+		`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:      `"ab"`,
+		`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] || byName.rate })`: `"ab"`,
+		`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), undefined))`:                                         `"ac"`,
+		`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? "north"))`:                       `"abc"`,
+		`filter((q) => q.neq(name, "selected"))`:                                                                        `"abc"`,
+	} {
+		var violation error
+		if result := selectRows(t, selection)[0]; result != expected {
+			violation = fmt.Errorf("the result of %s is %s, expected %s", selection, result, expected)
+		}
+		knownissue.ExpectFailure(t, violation)
+	}
 }

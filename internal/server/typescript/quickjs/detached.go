@@ -17,22 +17,29 @@ type PendingWork int
 const (
 	// NoWork also stands for code that has lost a race: a promise that waited for its result was settled without it.
 	NoWork PendingWork = iota
-	// EndlessWork is an async function with a loop that has no exit, or code that such a function awaits.
-	EndlessWork
-	// FiniteWork is all other code.
-	FiniteWork
+	// IdleWork is a callback of then or finally that follows no operation of the runtime, but a timer or nothing at all.
+	IdleWork
+	// BackgroundWork is any other callback or call. At a timer, it may be a heartbeat or a timeout.
+	BackgroundWork
+	// ElementWork is a call that forEach or map has made for an element, and that can return.
+	ElementWork
 )
 
 // trackedPromise is the result of a call of an async function, or of then. It has a reference to each value.
 type trackedPromise struct {
-	promise  Value
-	function Value // the async function, or the callback for a fulfillment
-	source   Value // the receiver of then, or undefined
+	promise      Value
+	function     Value // the async function, or the callback for a fulfillment
+	source       Value // the receiver of then, or undefined
+	isForElement bool  // see isCalledForElement
 }
 
 // TrackPendingWork must precede the calls that GetPendingWork reports.
 func (vm *VM) TrackPendingWork() {
 	vm.tracksPromises = true
+	for _, name := range []string{"forEach", "map"} {
+		method := engine.XJS_GetPropertyStr(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_ARRAY).toEngine(), vm.newCString(name))
+		vm.elementMethods = append(vm.elementMethods, fromEngine(method))
+	}
 	name := vm.newCString("then")
 	then := engine.XJS_NewCFunction2(vm.tls, vm.context, getFunctionPointer(callPromiseThen), name, 2, engine.EJS_CFUNC_generic, 0)
 	engine.XJS_SetPropertyStr(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_PROMISE).toEngine(), name, then)
@@ -40,7 +47,7 @@ func (vm *VM) TrackPendingWork() {
 
 func callPromiseThen(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue {
 	promise := callPromiseThenInEngine(tls, context, this, argumentCount, arguments)
-	getVM(context).trackPromise(trackedPromise{fromEngine(promise), *at[Value](arguments), fromEngine(this)})
+	getVM(context).trackPromise(trackedPromise{fromEngine(promise), *at[Value](arguments), fromEngine(this), false})
 	return promise
 }
 
@@ -52,7 +59,8 @@ func (vm *VM) trackPromise(tracked trackedPromise) {
 		vm.releaseSettledPromises(len(vm.trackedPromises))
 		vm.trackedPromises = slices.Grow(vm.trackedPromises, len(vm.trackedPromises)) // so that releasing takes amortized constant time
 	}
-	vm.trackedPromises = append(vm.trackedPromises, trackedPromise{tracked.promise.retain(), tracked.function.retain(), tracked.source.retain()})
+	vm.trackedPromises = append(vm.trackedPromises, trackedPromise{tracked.promise.retain(), tracked.function.retain(), tracked.source.retain(), tracked.isForElement})
+	vm.hasElementCalls = vm.hasElementCalls || tracked.isForElement
 }
 
 // releaseSettledPromises removes the settled promises among the first count, in a time that does not depend on the others.
@@ -72,88 +80,101 @@ func (vm *VM) releaseSettledPromises(count int) {
 
 // GetPendingWork returns the largest class among the app's code that the current run has still to execute.
 func (vm *VM) GetPendingWork() PendingWork {
-	classes := map[Value]PendingWork{}
+	isLoser := map[Value]bool{}
 	followsLoser := map[Value]bool{} // as in work().then(resolve, reject).finally(cleanUp)
+	isCallback := map[Value]bool{}
+	var operations []Value
 	largest, count := NoWork, 0
-	for ; count < len(vm.trackedPromises) && largest != FiniteWork; count++ {
+	// Only ElementWork is larger than BackgroundWork, so the search can end there unless the run has had such a call.
+	for ; count < len(vm.trackedPromises) && largest != ElementWork && (largest != BackgroundWork || vm.hasElementCalls); count++ {
 		switch tracked := vm.trackedPromises[count]; {
 		case !tracked.promise.IsPending():
 		case followsLoser[tracked.source] || tracked.source.IsPending() && hasLostRace(tracked.function):
 			followsLoser[tracked.promise] = true
-		case vm.isAppFunction(tracked.function):
-			largest = max(largest, min(classifyFunction(tracked.function), vm.classifyPromise(tracked.promise, classes)))
+		case !vm.isAppFunction(tracked.function):
+			if tracked.source == Undefined {
+				operations = append(operations, tracked.promise)
+			}
+		case vm.leadsToLostRace(tracked.promise, isLoser):
+		case tracked.source != Undefined:
+			isCallback[tracked.promise], largest = true, max(largest, IdleWork)
+		case tracked.isForElement && !hasEndlessLoop(getBytecode(tracked.function)):
+			largest = ElementWork
+		default:
+			largest = BackgroundWork
 		}
 	}
 	vm.releaseSettledPromises(count)
+	if largest == IdleWork && slices.ContainsFunc(findReachable(operations, vm.listDependents), func(promise Value) bool { return isCallback[promise] }) {
+		return BackgroundWork
+	}
 	return largest
 }
 
-func classifyFunction(function Value) PendingWork {
-	if function.isCompiledFunction() && hasEndlessLoop(getBytecode(function)) {
-		return EndlessWork
-	}
-	return FiniteWork
-}
-
-// classifyPromise returns the smallest class among what waits for a pending promise, at any distance. classes has earlier results.
-func (vm *VM) classifyPromise(promise Value, classes map[Value]PendingWork) PendingWork {
+// leadsToLostRace reports whether a pending promise has lost a race, or one that waits for it has. isLoser has earlier results.
+func (vm *VM) leadsToLostRace(promise Value, isLoser map[Value]bool) bool {
 	// A chain can be very long, so this does not recurse. A promise is on top of the stack before and after its dependents.
 	for stack := []Value{promise}; len(stack) > 0; {
 		current := stack[len(stack)-1]
-		dependents, class := vm.listDependents(current)
-		if _, isVisited := classes[current]; !isVisited {
-			classes[current] = class
-			stack = append(stack, slices.DeleteFunc(dependents, func(dependent Value) bool { _, isVisited := classes[dependent]; return isVisited })...)
+		dependents := vm.listDependents(current)
+		if _, isVisited := isLoser[current]; !isVisited {
+			isLoser[current] = slices.ContainsFunc(listReactions(current), func(reaction *engine.TJSPromiseReactionData) bool {
+				return hasLostRace(fromEngine(reaction.Fhandler))
+			})
+			stack = append(stack, slices.DeleteFunc(dependents, func(dependent Value) bool { _, isVisited := isLoser[dependent]; return isVisited })...)
 			continue
 		}
 		stack = stack[:len(stack)-1]
-		for _, dependent := range dependents {
-			classes[current] = min(classes[current], classes[dependent])
-		}
+		isLoser[current] = isLoser[current] || slices.ContainsFunc(dependents, func(dependent Value) bool { return isLoser[dependent] })
 	}
-	return classes[promise]
+	return isLoser[promise]
 }
 
-// listDependents returns the pending promises that wait for a pending promise, and the smallest class among its reactions.
-func (vm *VM) listDependents(promise Value) (dependents []Value, class PendingWork) {
-	class = FiniteWork
-	reactions := &getPromiseState(promise).Fpromise_reactions[0]
-	for link := reactions.Fnext; link != getAddress(reactions); link = at[engine.Tlist_head](link).Fnext {
-		reaction := at[engine.TJSPromiseReactionData](link)
+// listReactions returns the reactions to the fulfillment of a pending promise.
+func listReactions(promise Value) (reactions []*engine.TJSPromiseReactionData) {
+	list := &getPromiseState(promise).Fpromise_reactions[0]
+	for link := list.Fnext; link != getAddress(list); link = at[engine.Tlist_head](link).Fnext {
+		reactions = append(reactions, at[engine.TJSPromiseReactionData](link))
+	}
+	return reactions
+}
+
+// listDependents returns the pending promises that wait for a pending promise.
+func (vm *VM) listDependents(promise Value) (dependents []Value) {
+	for _, reaction := range listReactions(promise) {
 		handler, dependent := fromEngine(reaction.Fhandler), getResolvedPromise(fromEngine(reaction.Fresolving_funcs[0]))
-		var awaiter *engine.TJSAsyncFunctionState
 		switch data := getFunctionData(handler); {
-		case hasLostRace(handler):
-			return nil, NoWork
 		case handler.tag == engine.EJS_TAG_INT:
-			next := vm.continuations[int32(handler.bits)]
-			dependent, awaiter = next.promise, at[engine.TJSAsyncFunctionState](next.state)
+			dependent = vm.continuations[int32(handler.bits)].promise
 		case handler.hasClass(engine.EJS_CLASS_ASYNC_FUNCTION_RESOLVE):
-			awaiter = at[engine.TJSAsyncFunctionState](getOpaque(handler))
-			dependent = getResolvedPromise(fromEngine(awaiter.Fresolving_funcs[0]))
+			dependent = getResolvedPromise(fromEngine(at[engine.TJSAsyncFunctionState](getOpaque(handler)).Fresolving_funcs[0]))
 		case handler.hasClass(engine.EJS_CLASS_PROMISE_RESOLVE_FUNCTION):
 			dependent = getResolvedPromise(handler)
 		case len(data) == combinatorDataCount:
 			dependent = getResolvedPromise(data[combinatorResolveIndex])
 		}
-		if awaiter != nil {
-			class = min(class, classifyFunction(fromEngine(awaiter.Fframe.Fcur_func)))
-		}
 		if dependent.IsPending() {
 			dependents = append(dependents, dependent)
 		}
 	}
-	return dependents, class
+	return dependents
+}
+
+// isCalledForElement reports whether the innermost running function is Array.prototype.forEach or map.
+func (vm *VM) isCalledForElement() bool {
+	frame := at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame
+	return frame != 0 && slices.Contains(vm.elementMethods, fromEngine(at[engine.TJSStackFrame](frame).Fcur_func))
 }
 
 // hasLostRace reports whether callback, which has not been called, is to settle a promise that is settled. Promise.race passes its
-// resolve function. A helper for timeouts passes a closure over it, which counts only after a rejection, since it may have other work.
+// resolve function, and a helper for timeouts a closure over it.
 func hasLostRace(callback Value) bool {
-	if callback.hasClass(engine.EJS_CLASS_PROMISE_RESOLVE_FUNCTION) {
-		return !getResolvedPromise(callback).IsPending()
+	isUsed := func(resolve Value) bool {
+		promise := getResolvedPromise(resolve)
+		return promise != Undefined && !promise.IsPending()
 	}
-	return callback.isCompiledFunction() && slices.ContainsFunc(getClosureVariables(callback), func(variable *engine.TJSVarRef) bool {
-		return variable != nil && getResolvedPromise(*at[Value](variable.Fpvalue)).IsRejected()
+	return isUsed(callback) || callback.isCompiledFunction() && slices.ContainsFunc(getClosureVariables(callback), func(variable *engine.TJSVarRef) bool {
+		return variable != nil && isUsed(*at[Value](variable.Fpvalue))
 	})
 }
 

@@ -23,7 +23,6 @@ const (
 	parameterNode          // any of sources, or what a caller passes
 	elementNode            // a computed property of subject
 	objectNode             // an object literal, whose values are arguments
-	negationNode           // the result of !
 )
 
 // flowNode stands for the values of an expression or a variable.
@@ -34,7 +33,7 @@ type flowNode struct {
 	arguments []*flowNode
 	sources   []*flowNode
 	function  *flowFunction       // of a functionNode
-	position  instructionPosition // of a callNode or a negationNode
+	position  instructionPosition // of a callNode
 
 	origins origins // see operands.go
 	targets []*flowNode
@@ -54,6 +53,7 @@ type instructionPosition struct {
 // operandSite is an instruction that tests or compares its operands, of which left may be nil.
 type operandSite struct {
 	instructionPosition // of the dup of a logicalOperator, so that a check does not divide it
+	isLogical           bool
 	opcode              byte
 	left, right         *flowNode
 }
@@ -230,7 +230,7 @@ func (t *flowTracer) traceInstructions() {
 		position := instructionPosition{t.definition, index}
 		site := operandSite{instructionPosition: position, opcode: opcode}
 		if _, exists := findLogicalOperator(code, max(index-1, 0), labelIndexes); exists && index > 0 {
-			site.index--
+			site.index, site.isLogical = index-1, true
 		}
 		switch {
 		case opcode == engine.EOP_label:
@@ -259,10 +259,7 @@ func (t *flowTracer) traceSite(site operandSite) bool {
 	switch site.opcode {
 	case engine.EOP_if_false, engine.EOP_if_true:
 		site.right = t.pop()
-	case engine.EOP_lnot:
-		site.right = t.pop()
-		t.push(t.addNode(flowNode{nodeType: negationNode, position: site.instructionPosition}))
-	case engine.EOP_is_undefined_or_null:
+	case engine.EOP_lnot, engine.EOP_is_undefined_or_null:
 		site.right = t.pop()
 		t.push(t.unknown)
 	case engine.EOP_eq, engine.EOP_neq, engine.EOP_strict_eq, engine.EOP_strict_neq:

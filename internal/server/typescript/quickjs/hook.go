@@ -33,7 +33,8 @@ func callHook(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, argumentCoun
 	arguments := getSlice[Value](address, int(argumentCount))
 	operation := uint32(arguments[argumentCount-1].bits)
 	if operation >= firstOperandOperation {
-		return convertHostResult(tls, context, Undefined, getVM(context).checkOperands(OperandUse(operation-firstOperandOperation), arguments[:2]))
+		result, err := getVM(context).checkOperands(OperandUse(operation-firstOperandOperation), arguments[:2])
+		return convertHostResult(tls, context, result, err)
 	}
 	if operation >= engine.EOP_lt {
 		return compareValues(tls, context, arguments, engine.TOPCodeEnum(operation))

@@ -1,8 +1,12 @@
 package quickjs
 
-import engine "modernc.org/libquickjs"
+import (
+	"slices"
 
-// This file adds the calls of the OperandCheck that do not depend on where an operand comes from. They are at each ||, && and ??
+	engine "modernc.org/libquickjs"
+)
+
+// This file adds the calls of the OperandCheck that do not depend on where an operand comes from. They are at each || and ??
 // whose result is kept as a value, since such an operator drops one of two builders' results wherever they were stored.
 
 // logicalOperator is one short circuit in the parser's code: dup, a conditional jump to the end, drop, and the right operand.
@@ -37,7 +41,7 @@ func isLiteral(code []instruction) bool {
 	for _, current := range code {
 		switch current.getOpcode() {
 		case engine.EOP_push_true, engine.EOP_push_false, engine.EOP_null, engine.EOP_undefined, engine.EOP_push_i32, engine.EOP_push_const,
-			engine.EOP_push_atom_value, engine.EOP_neg, engine.EOP_drop, engine.EOP_line_num:
+			engine.EOP_push_atom_value, engine.EOP_neg, engine.EOP_drop:
 		default:
 			return false
 		}
@@ -63,14 +67,21 @@ func isOnlyTested(code []instruction, index int, labelIndexes map[label]int) boo
 	return false
 }
 
-// isLastOfChain reports whether no other operator jumps to the end of operator from its right operand, as in a && b && c. It is false for &&=.
-func isLastOfChain(code []instruction, operator logicalOperator) bool {
-	for _, current := range code[operator.dropIndex:operator.endIndex] {
-		if isJump(current.getOpcode()) && current.getLabel() == code[operator.endIndex].getLabel() {
-			return false
-		}
+// isConstantCall reports whether code calls a builder method of a variable without arguments, as in q.and().
+func (vm *VM) isConstantCall(code []instruction) bool {
+	return len(code) == 3 && code[0].getOpcode() == engine.EOP_scope_get_var && code[1].getOpcode() == engine.EOP_get_field2 &&
+		vm.builderMethods[code[1].getAtom()] && code[2].getOpcode() == engine.EOP_call_method
+}
+
+// listRightOperand returns the code of the right operand without its source positions, or nil if that is long.
+func listRightOperand(code []instruction, operator logicalOperator) []instruction {
+	const maxInstructionCount = 8
+	if operator.endIndex-operator.dropIndex > maxInstructionCount {
+		return nil
 	}
-	return code[operator.endIndex-1].getOpcode() != engine.EOP_goto
+	return slices.DeleteFunc(slices.Clone(code[operator.dropIndex+1:operator.endIndex]), func(current instruction) bool {
+		return current.getOpcode() == engine.EOP_line_num
+	})
 }
 
 func pushesBoolean(opcode byte) bool {
@@ -79,29 +90,38 @@ func pushesBoolean(opcode byte) bool {
 
 func insertLogicalChecks(output *assembler, code []instruction) {
 	labelIndexes := findLabels(code)
-	// The left operand of a checked && stays on the stack until the right one is known.
-	isOmitted, endsConjunction := map[int]bool{}, map[int]bool{}
 	for index, current := range code {
-		if endsConjunction[index] {
-			output.emitOperandCheck(UseInAnd)
-			output.emit(engine.EOP_nip)
-		}
 		operator, exists := findLogicalOperator(code, index, labelIndexes)
-		if exists && index > 0 && !pushesBoolean(code[index-1].getOpcode()) && !isOnlyTested(code, operator.endIndex, labelIndexes) {
-			hasLiteral := isLiteral(code[operator.dropIndex:operator.endIndex])
+		if exists && operator.opcode != engine.EOP_if_false && !pushesBoolean(code[max(index-1, 0)].getOpcode()) && !isOnlyTested(code, operator.endIndex, labelIndexes) {
+			right := listRightOperand(code, operator)
+			isConstant := right != nil && (isLiteral(right) || output.vm.isConstantCall(right))
 			switch {
-			case operator.opcode == engine.EOP_if_true && hasLiteral:
+			case operator.opcode == engine.EOP_is_undefined_or_null:
+				if isConstant {
+					output.emitOperandCheck(UseInDefault)
+				}
+			case isConstant:
 				output.emitOperandCheck(UseInOrWithLiteral)
-			case operator.opcode == engine.EOP_if_true:
+			case len(right) == 1 && right[0].getOpcode() == engine.EOP_scope_get_var:
+				output.emitVariableCheck(right[0])
+			default:
 				output.emitOperandCheck(UseInOr)
-			case operator.opcode == engine.EOP_is_undefined_or_null && hasLiteral:
-				output.emitOperandCheck(UseInDefault)
-			case operator.opcode == engine.EOP_if_false && isLastOfChain(code, operator) && !pushesBoolean(code[operator.endIndex-1].getOpcode()):
-				isOmitted[operator.dropIndex], endsConjunction[operator.endIndex] = true, true
 			}
 		}
-		if !isOmitted[index] {
-			output.copyInstruction(current)
-		}
+		output.copyInstruction(current)
 	}
+}
+
+// emitVariableCheck reads the variable only if the OperandCheck asks for it, since that read may throw.
+func (a *assembler) emitVariableCheck(read instruction) {
+	end := a.createLabel()
+	a.emit(engine.EOP_dup, engine.EOP_undefined)
+	a.emitHookCall(firstOperandOperation+uint32(UseBeforeOrWithVariable), 2)
+	a.emitJump(engine.EOP_if_false, end)
+	a.emit(engine.EOP_dup)
+	a.copyInstruction(read)
+	engine.XJS_DupAtom(a.vm.tls, a.vm.context, read.getAtom())
+	a.emitHookCall(firstOperandOperation+uint32(UseInOrWithVariable), 2)
+	a.emit(engine.EOP_drop)
+	a.defineLabel(end)
 }

@@ -18,7 +18,7 @@ type OperandUse uint32
 const (
 	// UseInOr is the left operand of a || whose result is kept.
 	UseInOr OperandUse = iota
-	// UseInTest is a tested value that can be nothing else, or whose negation is passed to a builder method.
+	// UseInTest is a tested value that can be nothing else.
 	UseInTest
 	// UseInDefault is the left operand of ?? or ?., if it can be nothing else or the right operand is a literal.
 	UseInDefault
@@ -28,18 +28,22 @@ const (
 	UseInOpenComparison
 	// UseInOrWithLiteral is UseInOr with a literal as the right operand.
 	UseInOrWithLiteral
-	// UseInAnd is the left operand of a && whose result is kept.
-	UseInAnd
+	// UseInFixedOr is the left operand of any ||, if it can be nothing else or a boolean literal.
+	UseInFixedOr
 	// UseAsAlternative is a result that the callback of a selecting method has built, and may return.
 	UseAsAlternative
+	// UseBeforeOrWithVariable is UseInOr with a variable as the right operand. If the check returns true, UseInOrWithVariable follows.
+	UseBeforeOrWithVariable
+	// UseInOrWithVariable has the value of that variable as the other operand.
+	UseInOrWithVariable
 )
 
-func (use OperandUse) hasTwoOperands() bool {
-	return use == UseInComparison || use == UseInOpenComparison || use == UseInAnd
+func (use OperandUse) isComparison() bool {
+	return use == UseInComparison || use == UseInOpenComparison
 }
 
-// OperandCheck gets an instance of a class, and for a comparison or && the other operand. Its error is that of a HostFunction.
-type OperandCheck func(use OperandUse, operand, other Value) error
+// OperandCheck gets an instance of a class, and for a comparison the other operand. Its error is that of a HostFunction.
+type OperandCheck func(use OperandUse, operand, other Value) (Value, error)
 
 // operandWatch is the part of a VM that this file uses.
 type operandWatch struct {
@@ -102,9 +106,6 @@ func (vm *VM) findOperandUses(root *engine.TJSFunctionDef) map[*engine.TJSFuncti
 			addUse(site.instructionPosition, use)
 		}
 	}
-	for _, negation := range a.findNegatedArguments() {
-		addUse(negation.position, UseInTest)
-	}
 	for _, call := range a.findAlternatives() {
 		addUse(call.position, UseAsAlternative)
 	}
@@ -112,8 +113,8 @@ func (vm *VM) findOperandUses(root *engine.TJSFunctionDef) map[*engine.TJSFuncti
 }
 
 // findReachable returns the nodes that listNext leads to from starts, and starts.
-func findReachable(starts []*flowNode, listNext func(*flowNode) []*flowNode) (reached []*flowNode) {
-	isVisited := map[*flowNode]bool{}
+func findReachable[Node comparable](starts []Node, listNext func(Node) []Node) (reached []Node) {
+	isVisited := map[Node]bool{}
 	for pending := slices.Clone(starts); len(pending) > 0; pending = pending[1:] {
 		if node := pending[0]; !isVisited[node] {
 			isVisited[node], reached, pending = true, append(reached, node), append(pending, listNext(node)...)
@@ -122,21 +123,8 @@ func findReachable(starts []*flowNode, listNext func(*flowNode) []*flowNode) (re
 	return reached
 }
 
-func listSources(node *flowNode) []*flowNode { return node.sources }
-
 func isBuilderCall(node *flowNode) bool {
 	return node.nodeType == callNode && node.origins == builderOrigin
-}
-
-// findNegatedArguments returns the negations whose result may be an argument of a builder method.
-func (a *operandAnalysis) findNegatedArguments() []*flowNode {
-	var arguments []*flowNode
-	for _, node := range a.nodes {
-		if isBuilderCall(node) {
-			arguments = append(arguments, node.arguments...)
-		}
-	}
-	return slices.DeleteFunc(findReachable(arguments, listSources), func(node *flowNode) bool { return node.nodeType != negationNode })
 }
 
 // findAlternatives returns the calls of builder methods in the callbacks of selecting methods whose result the callback may return.
@@ -240,7 +228,7 @@ func (a *operandAnalysis) computeOrigins() {
 			a.connectCall(node)
 		case booleanNode:
 			node.origins = defensiveOrigin
-		case functionNode, memberNode, elementNode, objectNode, negationNode:
+		case functionNode, memberNode, elementNode, objectNode:
 			node.origins = otherOrigin
 		default:
 		}
@@ -285,6 +273,8 @@ func (a *operandAnalysis) classifySite(site operandSite) (_ OperandUse, needsChe
 		return UseInOpenComparison, true
 	case site.opcode == engine.EOP_is_undefined_or_null:
 		return UseInDefault, operand&otherOrigin == 0
+	case site.isLogical && site.opcode == engine.EOP_if_true:
+		return UseInFixedOr, operand&otherOrigin == 0
 	}
 	return UseInTest, operand == builderOrigin
 }
@@ -309,7 +299,7 @@ func insertOperandChecks(output *assembler, code []instruction) {
 
 // emitOperandCheck leaves the stack as it is.
 func (a *assembler) emitOperandCheck(use OperandUse) {
-	if use.hasTwoOperands() {
+	if use.isComparison() {
 		a.emit(engine.EOP_dup2)
 	} else {
 		a.emit(engine.EOP_dup, engine.EOP_undefined)
@@ -319,15 +309,16 @@ func (a *assembler) emitOperandCheck(use OperandUse) {
 }
 
 // checkOperands passes each of the two operands that is an instance of a class to the OperandCheck.
-func (vm *VM) checkOperands(use OperandUse, operands []Value) error {
+func (vm *VM) checkOperands(use OperandUse, operands []Value) (result Value, err error) {
+	result = Undefined
 	for index, operand := range operands {
-		if !operand.hasClass(engine.EJS_CLASS_OBJECT) || use == UseInAnd && index > 0 ||
+		if !operand.hasClass(engine.EJS_CLASS_OBJECT) || !use.isComparison() && index > 0 ||
 			at[engine.TJSShape](operand.getShape()).Fproto == vm.getClassPrototype(engine.EJS_CLASS_OBJECT).getAddress() {
 			continue
 		}
-		if err := vm.checkOperand(use, operand, operands[1-index]); err != nil {
-			return err
+		if result, err = vm.checkOperand(use, operand, operands[1-index]); err != nil {
+			break
 		}
 	}
-	return nil
+	return result, err
 }

@@ -4,11 +4,12 @@ import type { Host } from "./host.js";
 import {
   refuseFieldOperator,
   refuseTestedCondition,
-  USE_IN_AND,
   USE_IN_COMPARISON,
   USE_IN_DEFAULT,
+  USE_IN_FIXED_OR,
   USE_IN_OR,
   USE_IN_OR_WITH_LITERAL,
+  USE_IN_OR_WITH_VARIABLE,
   USE_IN_OPEN_COMPARISON,
   USE_IN_TEST,
 } from "./operands.js";
@@ -26,52 +27,33 @@ export class RowExpression<T> implements Expression<T> {
   isUsed = false;
   /** What the operators of JavaScript have taken for granted about the value of this field. The run fails at a row that refutes one. */
   assumptions: ((value: unknown) => boolean)[] | undefined;
-  /** The name of this comparison, if its first constant may be meant as the path of a field. */
-  doubtfulComparison: string | undefined;
 
   /** `expressionIndex` counts the earlier expressions of its build. */
   constructor(
     readonly evaluate: (row: any, acceptsArray?: boolean) => T,
     readonly expressionIndex: number,
-    readonly method: string,
+    readonly isField: boolean,
     readonly operands: unknown[],
   ) {}
 
-  get isField(): boolean {
-    return this.method === "field";
-  }
-
-  /** Reports whether this expression, or one within it, passes `test`. */
-  includes(test: (expression: RowExpression<unknown>) => boolean): boolean {
+  /** Reports whether `part` is this expression, or one within it. */
+  private includes(part: unknown): boolean {
     const visited = new Set<RowExpression<unknown>>([this]);
     for (const expression of visited) {
-      if (test(expression)) return true;
+      if (expression === part) return true;
       for (const operand of expression.operands) if (operand instanceof RowExpression) visited.add(operand);
     }
     return false;
   }
 
-  /** An alternative to a condition on the row is a valid use of constants, as in `q.or(q.eq(role, "admin"), isOwner)`. */
-  findDoubtfulComparison(): string | undefined {
-    const visited = new Set<RowExpression<unknown>>([this]);
-    for (const expression of visited) {
-      if (expression.doubtfulComparison) return expression.doubtfulComparison;
-      if (expression.method === "or" && expression.includes(({ isField }) => isField)) continue;
-      for (const operand of expression.operands) if (operand instanceof RowExpression) visited.add(operand);
-    }
-    return undefined;
-  }
-
   /** JavaScript takes an expression as true, as present, and as unequal to `other`. */
   checkUse(use: number, other: unknown): void {
-    const isTest = use === USE_IN_OR || use === USE_IN_TEST;
-    if (use === USE_IN_AND) {
-      // A valid predicate tests whether it has an expression before it builds on it.
-      if (!(other instanceof RowExpression) || other.includes((operand) => operand === this)) return;
-      this.checkUse(USE_IN_TEST, undefined);
-    } else if (!this.isField) {
+    // An absent default, or one that is a part of this condition, adds no rows.
+    const hasAlternative = use === USE_IN_OR_WITH_VARIABLE && Boolean(other) && !this.includes(other);
+    const isTest = use === USE_IN_OR || use === USE_IN_TEST || hasAlternative;
+    if (!this.isField) {
       if (isTest || (use === USE_IN_COMPARISON && typeof other === "boolean")) refuseTestedCondition();
-    } else if (isTest || use === USE_IN_OR_WITH_LITERAL) {
+    } else if (isTest || use === USE_IN_OR_WITH_LITERAL || use === USE_IN_FIXED_OR) {
       this.addAssumption(Boolean);
     } else if (use === USE_IN_DEFAULT) {
       this.addAssumption((value) => value !== undefined && value !== null);
@@ -135,7 +117,8 @@ export class ExpressionBuild {
   readonly expressions: RowExpression<unknown>[] = [];
   /** Each operand, and then the result of the predicate. */
   readonly operands: unknown[] = [];
-  hasDoubtfulComparison = false;
+  /** The name of a comparison whose first constant may be meant as the path of a field. */
+  doubtfulComparison: string | undefined;
 
   /** With `replace`, the build is a probe: the predicate gets the result of `replace` for each expression. */
   constructor(
@@ -166,8 +149,8 @@ export class ExpressionBuild {
     if (operand instanceof RowExpression) operand.isUsed = true;
   }
 
-  private addExpression(method: string, operands: unknown[], evaluateRow: RowExpression<unknown>["evaluate"]): any {
-    const expression = new RowExpression(evaluateRow, this.expressions.length, method, operands);
+  private addExpression(operands: unknown[], evaluateRow: RowExpression<unknown>["evaluate"], isField = false): any {
+    const expression = new RowExpression(evaluateRow, this.expressions.length, isField, operands);
     this.expressions.push(expression);
     return this.replace ? this.replace(expression) : expression;
   }
@@ -186,18 +169,12 @@ export class ExpressionBuild {
       refuseExtraArguments(name, extra);
       this.recordOperand(left);
       this.recordOperand(right);
-      const comparison = this.addExpression(name, [left, right], (row) =>
-        accepts(compare(evaluate(left, row), evaluate(right, row))),
-      );
       if (!this.replace && typeof left === "string" && !(right instanceof RowExpression)) {
         const meaning = this.paths.classifyConstant(left);
         if (meaning === "path") refusePathComparison(name);
-        if (meaning === "doubtful") {
-          comparison.doubtfulComparison = name;
-          this.hasDoubtfulComparison = true;
-        }
+        if (meaning === "doubtful") this.doubtfulComparison ??= name;
       }
-      return comparison;
+      return this.addExpression([left, right], (row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
     };
   }
 
@@ -207,7 +184,7 @@ export class ExpressionBuild {
         refuseExtraArguments("field", extra);
         if (!this.replace) this.paths.checkPath(path);
         const names = path.split(".");
-        return this.addExpression("field", [], (row, acceptsArray) => readPath(row, names, acceptsArray));
+        return this.addExpression([], (row, acceptsArray) => readPath(row, names, acceptsArray), true);
       },
       eq: this.createComparison("eq", (order) => order === 0),
       neq: this.createComparison("neq", (order) => order !== 0),
@@ -217,16 +194,16 @@ export class ExpressionBuild {
       gte: this.createComparison("gte", (order) => order >= 0),
       and: (...operands) => {
         this.addOperands("and", operands);
-        return this.addExpression("and", operands, (row) => operands.every((operand) => evaluate(operand, row)));
+        return this.addExpression(operands, (row) => operands.every((operand) => evaluate(operand, row)));
       },
       or: (...operands) => {
         this.addOperands("or", operands);
-        return this.addExpression("or", operands, (row) => operands.some((operand) => evaluate(operand, row)));
+        return this.addExpression(operands, (row) => operands.some((operand) => evaluate(operand, row)));
       },
       not: (operand, ...extra: []) => {
         refuseExtraArguments("not", extra);
         this.addOperands("not", [operand]);
-        return this.addExpression("not", [operand], (row) => !evaluate(operand, row));
+        return this.addExpression([operand], (row) => !evaluate(operand, row));
       },
     };
   }

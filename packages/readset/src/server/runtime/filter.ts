@@ -26,9 +26,8 @@ function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unkn
   const build = new ExpressionBuild(paths);
   const expression = build.callPredicate(predicate);
   if (!(expression instanceof RowExpression)) return undefined;
-  const { expressions, hasDoubtfulComparison } = build;
-  const doubtfulComparison = hasDoubtfulComparison && expression.findDoubtfulComparison();
-  if (doubtfulComparison) refusePathComparison(doubtfulComparison);
+  const { expressions, doubtfulComparison } = build;
+  if (doubtfulComparison && !expressions.some(({ isField }) => isField)) refusePathComparison(doubtfulComparison);
   if (expressions.some(({ isUsed }) => !isUsed) && dependsOnUnused(predicate, build, () => false))
     refuseTestedCondition();
   const checkedFields = expressions.filter(({ isField, isUsed, assumptions }) => isField && (!isUsed || assumptions));

@@ -9,8 +9,10 @@ export const USE_IN_DEFAULT = 2;
 export const USE_IN_COMPARISON = 3;
 export const USE_IN_OPEN_COMPARISON = 4;
 export const USE_IN_OR_WITH_LITERAL = 5;
-export const USE_IN_AND = 6;
+export const USE_IN_FIXED_OR = 6;
 export const USE_AS_ALTERNATIVE = 7;
+export const USE_BEFORE_OR_WITH_VARIABLE = 8;
+export const USE_IN_OR_WITH_VARIABLE = 9;
 
 export function refuseFieldOperator(): never {
   return refuse(

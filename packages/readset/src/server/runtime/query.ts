@@ -5,7 +5,7 @@ import type { PaginationOptions } from "../pagination.js";
 import { RowExpression } from "./expression.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
-import { USE_AS_ALTERNATIVE, USE_IN_OR } from "./operands.js";
+import { USE_AS_ALTERNATIVE, USE_BEFORE_OR_WITH_VARIABLE, USE_IN_FIXED_OR } from "./operands.js";
 
 const CLOSED_CURSOR = -1;
 
@@ -73,15 +73,17 @@ class RangeConditions implements Range {
 
 const WHOLE_INDEX = new RangeConditions([]);
 
-/** Fails the run if `use`, an operator of JavaScript, would ignore what `operand` stands for. */
-export function checkOperand(use: number, operand: object, other: unknown): void {
+/** Fails the run if `use`, an operator of JavaScript, would ignore what `operand` stands for. Returns whether it needs the right operand. */
+export function checkOperand(use: number, operand: object, other: unknown): boolean {
   if (operand instanceof RowExpression) operand.checkUse(use, other);
-  if (!(operand instanceof RangeConditions)) return;
-  if (use === USE_IN_OR) {
-    refuse("a range function drops a condition; || cannot join ranges, so write q.in(...), or ?? for a default");
+  if (!(operand instanceof RangeConditions))
+    return use === USE_BEFORE_OR_WITH_VARIABLE && operand instanceof RowExpression;
+  if (use === USE_IN_FIXED_OR) {
+    refuse("a range function drops a condition; || cannot join ranges, so write q.in(...)");
   } else if (use === USE_AS_ALTERNATIVE) {
     for (let range: any = operand.conditions; range.length > 0; range = range[0]) alternativeRanges.push(range);
   }
+  return false;
 }
 
 /** Reports whether an unused condition could have been added to `result`, or else is an alternative that was not chosen. */
