@@ -197,11 +197,19 @@ func (a *admin) PresplitRegions(keys [][]byte, timeout time.Duration) error {
 	return a.splitRegions(keys, false, timeout)
 }
 
-func (a *admin) splitRegions(keys [][]byte, isManual bool, timeout time.Duration) error {
+// CheckSplitKeys fails unless each of keys can start a region.
+func CheckSplitKeys(keys [][]byte) error {
 	for _, key := range keys {
 		if !kv.KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
 			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, kv.KeySpace, kv.MaxKeyBytes)
 		}
+	}
+	return nil
+}
+
+func (a *admin) splitRegions(keys [][]byte, isManual bool, timeout time.Duration) error {
+	if err := CheckSplitKeys(keys); err != nil {
+		return err
 	}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
 	return a.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {

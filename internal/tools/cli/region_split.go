@@ -41,6 +41,9 @@ func newRegionSplitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := kvclient.CheckSplitKeys(keys); err != nil {
+			return err
+		}
 		if err := session.checkManualSplitsAreKept(); err != nil {
 			return err
 		}
