@@ -180,9 +180,9 @@ func (c *connection) recordProgress() {
 }
 
 // isStalled reports whether an established connection has made no progress for stallTimeout.
-func (c *connection) isStalled() bool {
+func (c *connection) isStalled(now time.Time) bool {
 	last := c.progressTime.Load()
-	return last != nil && time.Since(*last) > stallTimeout
+	return last != nil && now.Sub(*last) > stallTimeout
 }
 
 // close discards the queue and ends reads and writes. It does not block.

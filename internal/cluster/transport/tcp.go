@@ -153,12 +153,14 @@ func (t *TCP) IsReceiving(address string) bool {
 }
 
 // Reset implements Transport.
-func (t *TCP) Reset(address string) {
+func (t *TCP) Reset(address string) { t.closeStalledConnections(address, time.Now()) }
+
+func (t *TCP) closeStalledConnections(address string, now time.Time) {
 	t.mutex.RLock()
 	connections := slices.Clone(t.connections[address])
 	t.mutex.RUnlock()
 	for _, connection := range connections {
-		if connection.isStalled() {
+		if connection.isStalled(now) {
 			connection.close()
 		}
 	}

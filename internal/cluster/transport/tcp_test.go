@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -279,18 +280,29 @@ func checkQueueUntilReset(t *testing.T, client *testProcess) {
 }
 
 func TestResetSparesAConnectionThatReceives(t *testing.T) {
+	const name, partBytes = "client/slow", 200
 	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0")})
 	socket, err := net.Dial("tcp", node.GetAddress())
 	require.NoError(t, err)
 	defer socket.Close()
-	envelope := newEnvelope(1, 1000)
-	for _, part := range bytes.SplitAfterN(appendFrame(encodeHello("client/slow", clusterversion.Initial), envelope, envelope.SizeVT()), []byte{1}, 100) {
+	hasProgressedSince := func(instant time.Time) bool {
+		node.mutex.RLock()
+		defer node.mutex.RUnlock()
+		return slices.ContainsFunc(node.connections[name], func(c *connection) bool {
+			last := c.progressTime.Load()
+			return last != nil && !last.Before(instant)
+		})
+	}
+	envelope := newEnvelope(1, 6*partBytes)
+	for part := range slices.Chunk(appendFrame(encodeHello(name, clusterversion.Initial), envelope, envelope.SizeVT()), partBytes) {
+		earliestProgress := time.Now().Add(-stallTimeout / 10) // progressTime is that coarse
 		_, err := socket.Write(part)
 		require.NoError(t, err)
-		time.Sleep(stallTimeout / 80)
-		node.Reset("client/slow")
+		require.Eventually(t, func() bool { return hasProgressedSince(earliestProgress) }, testTimeout, time.Millisecond)
+		node.closeStalledConnections(name, earliestProgress.Add(stallTimeout))
+		time.Sleep(stallTimeout / 5)
 	}
-	require.Equal(t, "client/slow", node.receive(t).from)
+	require.Equal(t, name, node.receive(t).from)
 }
 
 func TestOtherProtocolVersionIsRefused(t *testing.T) {

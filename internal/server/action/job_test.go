@@ -80,15 +80,31 @@ func (s *frozenStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	return s.Store.GetFreshStamp(timeout)
 }
 
+// leaseFreezingStore freezes when its first lease of a job has committed, so its server can neither renew nor replace that lease.
+type leaseFreezingStore struct {
+	frozenStore
+	hasLeased atomic.Bool
+}
+
+func (s *leaseFreezingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	isLease := slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return jobstore.RecordSpan.Contains(write.Key) })
+	s.Store.StartCommit(transaction, timeout, func(result kv.CommitResult, err error) {
+		if isLease && err == nil && !s.hasLeased.Swap(true) {
+			s.isFrozen.Store(true)
+		}
+		done(result, err)
+	})
+}
+
 func TestAnotherServerTakesAnExpiredLease(t *testing.T) {
 	freeze := func(config *server.Config) {
-		config.Store, config.JobLeaseDuration = &frozenStore{Store: config.Store}, 2*time.Second
+		config.Store, config.JobLeaseDuration = &leaseFreezingStore{frozenStore: frozenStore{Store: config.Store}}, 200*time.Millisecond
 	}
 	runInBothLanguages(t, freeze, func(f *fixture) {
-		mock, store := startMockService(f.T), f.config.Store.(*frozenStore)
+		mock, store := startMockService(f.T), f.config.Store.(*leaseFreezingStore)
 		id := f.schedulePost(mock.url)
 		first := mock.receive()
-		store.isFrozen.Store(true)
+		require.True(f, store.isFrozen.Load())
 		otherConfig := f.config
 		otherConfig.Store, otherConfig.JobLeaseDuration = store.Store, time.Minute
 		other := startServer(f.T, otherConfig)

@@ -196,16 +196,16 @@ func TestClientSurvivesAFailingTokenCallback(t *testing.T) {
 }
 
 func TestClientRefreshesItsTokenWithoutReconnecting(t *testing.T) {
-	t.Parallel()
-	s := startServer(t, newStore())
-	var callCount atomic.Int32
-	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {
-		return signToken(t, "alice", time.Duration(callCount.Add(1))*2*time.Second), nil
-	}})
-	log := subscribe(t, connection, "users:getSubject", "a")
-	log.expect(client.Changed, `["alice","null"]`)
-	log.expect(client.Unchanged, `["alice","null"]`)
-	require.EqualValues(t, 2, callCount.Load())
+	runOnVirtualTime(t, func(t *testing.T, s *testServer) {
+		var callCount atomic.Int32
+		connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: s.dialNetwork, GetToken: func(context.Context) (string, error) {
+			return signToken(t, "alice", time.Duration(callCount.Add(1))*2*time.Second), nil
+		}})
+		log := subscribe(t, connection, "users:getSubject", "a")
+		log.expect(client.Changed, `["alice","null"]`)
+		log.expect(client.Unchanged, `["alice","null"]`)
+		require.EqualValues(t, 2, callCount.Load())
+	})
 }
 
 func TestClientReconnectsWhileATokenRefreshHangs(t *testing.T) {

@@ -342,14 +342,18 @@ func TestClientThatStopsReadingIsDropped(t *testing.T) {
 }
 
 func TestSilentClientIsDroppedAndAnIdleOneIsKept(t *testing.T) {
-	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Silence = time.Second })
-	idle := subscribe(t, newClient(t, client.Options{URLs: []string{s.url}}), "keys:get", "")
-	idle.expect(client.Changed, "null")
-	s.dial().send(formatSubscribe(1, "keys:get", "a")) // it never reads, so it answers no ping
-	waitUntil(t, func() bool { return s.countDisconnections("silent") == 1 })
-	s.waitForUsage(usage{resourceConnections: 1, resourceSubscriptions: 1})
-	s.write("", "1")
-	idle.expect(client.Changed, "1")
+	runOnVirtualTime(t, func(t *testing.T, s *testServer) {
+		idle := subscribe(t, newClient(t, client.Options{URLs: []string{s.url}, Dial: s.dialNetwork}), "keys:get", "")
+		idle.expect(client.Changed, "null")
+		s.dial().send(formatSubscribe(1, "keys:get", "a")) // it never reads, so it answers no ping
+		time.Sleep(s.timeouts.Silence - time.Second)
+		require.Zero(t, s.countDisconnections("silent"))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 1, s.countDisconnections("silent"))
+		s.waitForUsage(usage{resourceConnections: 1, resourceSubscriptions: 1})
+		s.write("", "1")
+		idle.expect(client.Changed, "1")
+	})
 }
 
 func FuzzDecodeRequest(f *testing.F) {

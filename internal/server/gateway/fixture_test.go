@@ -120,7 +120,8 @@ type testServer struct {
 	storage      membership.Storage
 	catalog      *functiontest.Catalog
 	url          string
-	isOverloaded atomic.Bool // refuses mutations
+	dialNetwork  func(ctx context.Context, network, address string) (net.Conn, error) // nil for TCP
+	isOverloaded atomic.Bool                                                          // refuses mutations
 	// programLoadCount counts the mutations that have loaded their program, which isOverloaded no longer affects.
 	programLoadCount atomic.Int64
 }
@@ -284,7 +285,7 @@ func (s *testServer) dial() *rawSocket { return s.dialPath(protocol.SyncPath) }
 func (s *testServer) dialPath(path string) *rawSocket { return s.dialWithHeader(path, nil) }
 
 func (s *testServer) dialWithHeader(path string, header http.Header) *rawSocket {
-	dialer := ws.Dialer{Header: ws.HandshakeHeaderHTTP(header), TLSConfig: &tls.Config{InsecureSkipVerify: true}}
+	dialer := ws.Dialer{NetDial: s.dialNetwork, Header: ws.HandshakeHeaderHTTP(header), TLSConfig: &tls.Config{InsecureSkipVerify: true}}
 	conn, buffered, _, err := dialer.Dial(s.t.Context(), strings.Replace(s.url, "http", "ws", 1)+path)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Close() })
