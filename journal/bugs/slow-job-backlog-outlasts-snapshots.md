@@ -13,6 +13,8 @@
 - **Found in the fix** by another independent test. After one fast run, all 128 slow jobs were admitted, waited for a CPU after their first read, and committed nothing for 121 s.
   The unit test had missed that, since its reads took no time. A run that resumes after the timeout of its transaction now fails before it computes. And 5,000 canceled jobs
   left their backlog at the rate of its checks, which delayed a new job by 60 s. A standby, which a server becomes after losing a few jobs, now releases its whole backlog.
+- **Found later** in the narrow margin of the first test below. With 32 slow functions that have not run yet, the wait for a CPU still exceeds 20 s. Such a run now takes a new snapshot before it computes
+  (`TestJobDoesNotComputeAtASnapshotThatCannotCommit`), which lowered the repeated runs of 256 jobs from about 28 to 12. Without admission, all five cases of that test still fail.
 - **Cost.** The first burst of a function on a server waits for the backlog's next check, which is every 20 ms.
 - **Test.** `TestBacklogOfSlowJobsRunsAtRecentSnapshots`, `TestBacklogOfSlowJobsLeavesSlotsToOtherFunctions`, `TestCanceledBacklogDelaysNoLaterJob`,
   `TestOverdueMutationsAreLeasedOnlyOnceTheyCanRun` and

@@ -17,6 +17,9 @@
 | Gateway tests with large results | A result that is 1.5 s late follows a stale notice | They skip such notices |
 | Transcripts of commands | The filter of progress lines, which follow 1 s of work, missed those with an estimate | The filter |
 | Single commit attempts on real storage | A recovery aborts an attempt after 150 ms, and its outcome is unknown after 600 ms | They retry, as a server does |
+| `TestSilentClientIsDroppedAndAnIdleOneIsKept`, `TestClientRefreshesItsTokenWithoutReconnecting` | A stall of a second made the idle client silent, or the token expire | Virtual time |
+| `TestResetSparesAConnectionThatReceives` | After a stall the connection had really made no progress | The test passes the time of each reset |
+| `TestAnotherServerTakesAnExpiredLease` | The first server could replace its own expired lease before it was frozen | It freezes with the commit of the lease |
 | `cluster.test.ts` | The first server had answered all pipelined mutations before its signal | Further mutations follow each signal |
 | TypeScript tests that pause a node | A process runs on for a moment after `kill()` returns | They wait until it has stopped |
 | Browser tests with a mock server | After a handshake of 380 ms, the page abandoned the socket that the test had accepted | One dial, as in Node.js |
@@ -34,8 +37,8 @@ The first simulated hot row passed without reservations, so one server now has a
 - `synctest` fixes the time but not the order of simultaneous tasks. A bound on a measurement needs many runs under `-race`, or the driver.
   A shuffled run queue without `-race` showed the herd's failure in only 2 of 500 runs.
 - A copy of testify that logs both sides of each comparison shows a narrow margin after a few runs. The narrowest is the run count of
-  `TestBacklogOfSlowJobsRunsAtRecentSnapshots/of_many_functions`, which has reached its bound of 288 but never exceeded it.
+  `TestBacklogOfSlowJobsRunsAtRecentSnapshots/of_many_functions`, which was 279 to 288 against a bound of 288. Most repeated runs had
+  started at a snapshot that was already too old, so [the server now skips those](slow-job-backlog-outlasts-snapshots.md), and the count is 266 to 272.
 - The 496 simulated clusters of package `storage` have equal traces with 2 and 32 processors.
 
-**Still sensitive** to a stall of about a second: `TestResetSparesAConnectionThatReceives`, `TestSilentClientIsDroppedAndAnIdleOneIsKept`,
-`TestClientRefreshesItsTokenWithoutReconnecting` and `TestAnotherServerTakesAnExpiredLease`. Integration tests that wait for a healthy cluster fail if syncs of 300 ms recur for a minute.
+**Still sensitive.** Integration tests that wait for a healthy cluster fail if syncs of 300 ms recur for a minute.

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// MaxSnapshotAge is the greatest age of a transaction's snapshot at its commit.
+const MaxSnapshotAge = 20 * time.Second
+
 // minParsedTimestamp is in 2001. A smaller number is more likely in seconds or milliseconds.
 const minParsedTimestamp = 1e15
 

@@ -22,6 +22,34 @@ func (s slowReadStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Dur
 	return s.Store.Read(at, ranges, timeout)
 }
 
+func TestJobDoesNotComputeAtASnapshotThatCannotCommit(t *testing.T) {
+	const busyTime = storageTimeout + kv.MaxSnapshotAge + 5*time.Second // the second transaction has a longer timeout
+	runFixture(t, func(f *fixture) {
+		var oldRunCount atomic.Int64
+		endTime := time.Now().Add(busyTime)
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			if time.Since(time.UnixMicro(int64(call.Snapshot.GetClock().Timestamp))) >= kv.MaxSnapshotAge {
+				oldRunCount.Add(1)
+			}
+			if string(call.Arguments) == `"slow"` {
+				time.Sleep(time.Until(endTime))
+			}
+			return insertRow(call)
+		}
+		f.startRunner(f.store)
+		for index := range processorCount {
+			f.store.Write(newNamedJobWrite(fmt.Sprint("slow", index), "slow"))
+		}
+		time.Sleep(time.Second)
+		f.store.Write(newJobWrite("a"))
+		time.Sleep(busyTime - 2*time.Second)
+		require.Zero(f, f.countRows("a"))
+		time.Sleep(2 * time.Second)
+		require.Equal(f, 1, f.countRows("a"))
+		require.Zero(f, oldRunCount.Load())
+	})
+}
+
 // Each case needs the processors for several times as long as a snapshot or a lease lasts.
 func TestBacklogOfSlowJobsRunsAtRecentSnapshots(t *testing.T) {
 	const jobCount, runTime, snapshotRetention = 2 * maxConcurrentCount, 3 * time.Second, 20 * time.Second

@@ -61,7 +61,8 @@ func (r *Runner) getFunctionState(functionName string) *functionState {
 func (c *computation) runFunction(name string, callee function.Function, call *function.Call) (outcome function.Outcome, err error) {
 	c.busyTime, c.pausedTime = 0, 0
 	state := c.getFunctionState(name)
-	defer func(startTime time.Time) { c.busyTime += time.Since(startTime) }(time.Now())
+	queueTime := time.Now()
+	defer func() { c.busyTime += time.Since(queueTime) }()
 	var isTaken atomic.Bool
 	done, snapshot := make(chan struct{}), call.Snapshot.(blockingSnapshot)
 	abandoned := make(chan *function.Error, 1)
@@ -70,6 +71,10 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 			return
 		}
 		defer close(done)
+		if time.Since(queueTime) >= kv.MaxSnapshotAge { // the run could not commit
+			err = fmt.Errorf("wait for a CPU: %w", kv.ErrSnapshotTooOld)
+			return
+		}
 		c.blocker = w
 		if native, isNative := callee.(function.Native); isNative {
 			watcher := &watchdog.Watchdog{Monitor: watchdog.ProcessMonitor{}, Owner: nativeRun{c, state, native.GetTimeLimit(), abandoned}}

@@ -171,7 +171,7 @@ func (t Tuning) WithDefaults() Tuning {
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
 	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, defaultMaxHistoryBytes)
 	t.MaxTransactionMemoryBytes = cmp.Or(t.MaxTransactionMemoryBytes, 256<<20)
-	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)
+	t.TransactionRetention = cmp.Or(t.TransactionRetention, kv.MaxSnapshotAge)
 	t.VersionRetention = cmp.Or(t.VersionRetention, 5*time.Minute)
 	t.RequestRetention = cmp.Or(t.RequestRetention, 24*time.Hour)
 	return t
