@@ -158,7 +158,7 @@ func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobCh
 		}()
 		return body(snapshot, at)
 	})
-	call.FailsIfBlocked, call.RunsFunction = true, true
+	call.FailsIfBlocked, call.RunsFunction, call.RetryKey = true, true, string(a.key)
 	return call.Commit(timeout)
 }
 

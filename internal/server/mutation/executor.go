@@ -126,7 +126,7 @@ func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply
 	}
 	request.Flow = cmp.Or(request.Flow, &e.sharedFlow)
 	now := t.host.Now()
-	e.pool.AddTo(e.getRoute(batch.Mutation, &request), &execution{invocation: invocation{executor: e, request: request}, member: member{functionName: request.Function, deadline: now + timeout}, startTime: now, done: done})
+	e.pool.AddTo(e.getRoute(batch.Mutation, &request), &execution{invocation: invocation{executor: e, request: request}, member: member{functionName: request.Function, deadline: now + timeout, timeout: timeout}, startTime: now, done: done})
 }
 
 func newOverloadError(delay time.Duration) error {

@@ -46,7 +46,7 @@ func TestMutationThatIsLateAFewTimesCommits(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		failureCount := 0
 		f.store.findFailure = func(*kv.Transaction) error {
-			if failureCount++; failureCount <= 2*minLateCount {
+			if failureCount++; failureCount <= 6 {
 				return kv.ErrTooLate
 			}
 			return nil
@@ -57,7 +57,7 @@ func TestMutationThatIsLateAFewTimesCommits(t *testing.T) {
 
 // No timeout holds minLateCount attempts and the commit of their error.
 func TestSlowMutationThatIsAlwaysLateGetsAFinalErrorInARetry(t *testing.T) {
-	for runTime, maxCallCount := range map[time.Duration]int{3500 * time.Millisecond: 2, 6 * time.Second: 3, 9990 * time.Millisecond: 3} {
+	for runTime, maxCallCount := range map[time.Duration]int{time.Second: 2, 3500 * time.Millisecond: 8, 6 * time.Second: 16, 9990 * time.Millisecond: 16} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			f.store.findFailure = func(transaction *kv.Transaction) error {
 				if len(transaction.Writes) > 0 {
@@ -84,9 +84,10 @@ func TestSlowMutationThatIsAlwaysLateGetsAFinalErrorInARetry(t *testing.T) {
 func TestMutationThatIsLateOnceInEachOutageGetsNoFinalError(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		request := newRequest("increment", "a")
-		for range 2 * minLateCount {
+		for range minLateCount + 1 {
 			failure := kv.ErrTooLate
 			f.store.findFailure = func(*kv.Transaction) (err error) {
+				time.Sleep(time.Second)
 				err, failure = failure, kv.ErrConflict
 				return err
 			}
@@ -95,5 +96,21 @@ func TestMutationThatIsLateOnceInEachOutageGetsNoFinalError(t *testing.T) {
 		}
 		f.store.findFailure = nil
 		f.requireValue(t, request, "1")
+	})
+}
+
+func TestPauseDoesNotEndAMutationThatIsLateAFewTimes(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		failureCount := 0
+		f.store.findFailure = func(*kv.Transaction) error {
+			if failureCount++; failureCount == 2 {
+				time.Sleep(4500 * time.Millisecond)
+			}
+			if failureCount <= 20 {
+				return kv.ErrTooLate
+			}
+			return nil
+		}
+		f.requireValue(t, newRequest("increment", "a"), "1")
 	})
 }

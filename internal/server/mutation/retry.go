@@ -45,9 +45,14 @@ func (x *transaction) retryAfter(err error) {
 		m.failureCount++
 	}
 	if len(x.members) == 1 && errors.Is(failure.err, kv.ErrTooLate) {
+		// A short timeout has to hold minLateCount attempts too.
+		decision.plan.backoff.maxDelay = min(decision.plan.backoff.maxDelay, x.members[0].timeout/lateTimeDivisor/minLateCount)
 		if isLast := x.recordLateAttempt(x.members[0], failure.now); isLast {
 			decision.plan.backoff = backoff{}
 		}
+	}
+	for _, m := range x.members {
+		m.lastFailureTime = failure.now
 	}
 	x.applyMemberAction(decision.members, err)
 	if decision.transfersKeys {

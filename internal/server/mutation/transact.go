@@ -48,6 +48,8 @@ type Call[Result any] struct {
 	FailsIfBlocked bool
 	// RunsFunction means that the body runs a function of the app, which gets a final error if it is always late; see lateness.go.
 	RunsFunction bool
+	// RetryKey, unless it is empty, is equal for the Calls that retry the same work, whose late attempts add up.
+	RetryKey string
 
 	transactor       *Transactor
 	body             ResultBody[Result]
@@ -66,7 +68,7 @@ func NewCall[Result any](transactor *Transactor, body ResultBody[Result]) *Call[
 // Commit may be repeated after an error, and at most one run of all those calls commits.
 func (c *Call[Result]) Commit(timeout time.Duration) (result Result, _ error) {
 	t := c.transactor
-	only := &member{deadline: t.host.Now() + timeout, failsIfBlocked: c.FailsIfBlocked, isOutcomeUnknown: c.isOutcomeUnknown}
+	only := &member{deadline: t.host.Now() + timeout, timeout: timeout, retryKey: c.RetryKey, failsIfBlocked: c.FailsIfBlocked, isOutcomeUnknown: c.isOutcomeUnknown}
 	stamp, err := t.store.GetFreshStamp(timeout)
 	if err != nil && c.isOutcomeUnknown {
 		return result, kv.ErrOutcomeUnknown
@@ -95,7 +97,7 @@ func (c *Call[Result]) Commit(timeout time.Duration) (result Result, _ error) {
 // TransactRequest is Transact for a request that other servers may receive too, and whose first run is at the stamp at. The result
 // of body is stored as the reply of request. It returns the reply of the one run, on any server, that has committed.
 func (t *Transactor) TransactRequest(request kv.Request, at kv.Stamp, timeout time.Duration, body ResultBody[[]byte]) ([]byte, error) {
-	committed, err := t.commitMember(&member{request: request, deadline: t.host.Now() + timeout}, at, false, body)
+	committed, err := t.commitMember(&member{request: request, deadline: t.host.Now() + timeout, timeout: timeout}, at, false, body)
 	return committed.Reply, err
 }
 

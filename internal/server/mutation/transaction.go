@@ -52,12 +52,15 @@ type member struct {
 	request      kv.Request
 	priority     kv.Priority
 	deadline     time.Duration
+	timeout      time.Duration // of the whole call
+	retryKey     string        // see Call.RetryKey
 	// isBatchingDisabled keeps it out of queues and groups.
 	isBatchingDisabled bool
 	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
 	failsIfBlocked   bool
 	isOutcomeUnknown bool // some attempt may have committed it
 	failureCount     int
+	lastFailureTime  time.Duration
 	soloAttempt      *kv.Transaction // with which it joined a queue
 	lateness
 }

@@ -39,7 +39,7 @@ type Transactor struct {
 	metrics      metrics
 	queues       keyQueues
 	slowReads    sync.Map // of *kv.SpanSet, by the hash of a request; see swapReservedReads
-	lateRequests sync.Map // of *lateness, likewise; see retainLateness
+	lateRequests sync.Map // of *lateness, by getLatenessKey; see retainLateness
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
