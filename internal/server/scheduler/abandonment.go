@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -24,13 +26,58 @@ const (
 // errAbandoned is the error of a run whose failure has been reported already.
 var errAbandoned = errors.New("the run was abandoned")
 
-// abandonedRuns describes the abandoned runs of one query that have not ended. It is immutable.
+// abandonedRun is a run that has not ended. It is immutable.
+type abandonedRun struct {
+	invocationKey string   // formatKey without claims
+	claimNames    []string // that it has read
+	key           string   // formatKey with those
+	stamp         kv.Stamp
+	time          time.Duration
+	failure       *function.Error
+}
+
+// abandonedRuns holds those of one function, except where a later run has succeeded. They outlive their queries, or else each
+// repeated call would leave another.
 type abandonedRuns struct {
-	count int
-	// Of the last run:
-	stamp   kv.Stamp
-	time    time.Duration
-	failure *function.Error
+	mutex           sync.Mutex
+	byInvocationKey map[string][]*abandonedRun // oldest first
+}
+
+func (a *abandonedRuns) addRun(run *abandonedRun) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.byInvocationKey == nil {
+		a.byInvocationKey = map[string][]*abandonedRun{}
+	}
+	a.byInvocationKey[run.invocationKey] = append(a.byInvocationKey[run.invocationKey], run)
+}
+
+func (a *abandonedRuns) removeRuns(runs ...*abandonedRun) {
+	for _, run := range runs {
+		a.mutex.Lock()
+		a.byInvocationKey[run.invocationKey] = slices.DeleteFunc(a.byInvocationKey[run.invocationKey], func(other *abandonedRun) bool { return other == run })
+		if len(a.byInvocationKey[run.invocationKey]) == 0 {
+			delete(a.byInvocationKey, run.invocationKey)
+		}
+		a.mutex.Unlock()
+	}
+}
+
+// listAbandonedRuns returns those with the arguments and the claims of the refresh, oldest first.
+func (r *refresh) listAbandonedRuns() (runs []*abandonedRun) {
+	q := r.query
+	if q.profile.runCounts.GetAbandonedCount() == 0 {
+		return nil
+	}
+	a := &q.profile.abandoned
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, run := range a.byInvocationKey[q.formatKey(nil, nil)] {
+		if run.key == q.formatKey(run.claimNames, r.identity) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
 
 // beginWatch reports whether the watchdog has begun to watch a run of callee. It does not if callee is nil, or if it watches a parent.
@@ -53,43 +100,27 @@ func (w *worker) AbandonRun(failure *function.Error) {
 	}
 	r := w.running
 	q, s := r.query, r.query.scheduler
-	next := &abandonedRuns{count: 1, stamp: r.stamp, time: s.host.Now(), failure: failure}
-	q.mutex.Lock()
-	if q.abandoned != nil {
-		next.count += q.abandoned.count
-	}
-	q.abandoned = next
-	q.mutex.Unlock()
+	w.abandonedRun = &abandonedRun{q.formatKey(nil, nil), r.claimNames, q.formatKey(r.claimNames, r.identity), r.stamp, s.host.Now(), failure}
+	q.profile.abandoned.addRun(w.abandonedRun)
 	s.failRefresh(&r, failure, nil) // ObserveClaim has handled the claims
 }
 
 // PrepareYield implements watchdog.Owner. A run that holds much memory keeps its processor, so that the pool's caps bound such runs.
 func (w *worker) PrepareYield() bool { return !w.snapshot.HasMemoryReservation() }
 
-// endAbandonedRun follows the return of a function whose run for q was abandoned.
-func (q *query) endAbandonedRun() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	remaining := *q.abandoned
-	remaining.count--
-	q.abandoned = nil
-	if remaining.count > 0 {
-		q.abandoned = &remaining
-	}
-}
-
-// checkAbandonedRuns returns the failure of the query's last abandoned run if the refresh must not start another run.
-func (s *Scheduler) checkAbandonedRuns(r *refresh) error {
-	last, counts := r.abandoned, &r.query.profile.runCounts
-	if last == nil || r.stamp.CatalogVersion != last.stamp.CatalogVersion {
+// findBlockingRun returns the last of runs, which are those of the refresh, if that must not start another. Otherwise it returns nil.
+func (s *Scheduler) findBlockingRun(r *refresh, runs []*abandonedRun) *abandonedRun {
+	if len(runs) == 0 || r.stamp.CatalogVersion != runs[len(runs)-1].stamp.CatalogVersion {
 		return nil
 	}
+	last, counts := runs[len(runs)-1], &r.query.profile.runCounts
 	unyieldedCount := counts.GetUnyieldedCount()
 	hasCapacity := counts.GetAbandonedCount() < maxAbandonedCount && unyieldedCount < min(maxUnyieldedCount, s.pool.GetProcessorShare())
 	hasChanged := r.query.cell.changedAt.Load() > last.stamp.Timestamp
-	isDue := unyieldedCount == 0 && s.host.Now()-last.time >= time.Duration(last.count)*unchangedRetryDelay
+	// Beside a loop, a query saves its last retry for a change, unless it has no read set that would show one.
+	isDue := (unyieldedCount == 0 || len(r.readSet) == 0) && s.host.Now()-last.time >= time.Duration(len(runs))*unchangedRetryDelay
 	if hasCapacity && (hasChanged || isDue) {
 		return nil
 	}
-	return last.failure
+	return last
 }

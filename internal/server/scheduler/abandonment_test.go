@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cpuclock"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -161,6 +162,67 @@ func TestGroupSkipsABarrierWhoseRunBlocks(t *testing.T) {
 		sleepFor(time.Minute)
 		require.Positive(t, stuck.blockedCount.Load())
 		require.Contains(t, r.getEvents(), "new|")
+	})
+}
+
+func TestLoopingFirstRunIsRetried(t *testing.T) {
+	runStuckFixture(t, 4, func(_ *testing.T, f *fixture, _ *stuckFunction) {
+		f.write("a", "loop")
+		r := f.subscribe(newRequest("stuck", "a"))
+		f.write("a", "new")
+		sleepFor(time.Minute)
+		r.requireEvents("stale", "function_timeout", "new")
+	})
+}
+
+func TestRepeatedSingleQueriesLeaveABoundedNumberOfLoops(t *testing.T) {
+	runStuckFixture(t, 8, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+		f.write("a", "loop")
+		for range 8 {
+			_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
+			require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
+			sleepFor(time.Minute)
+		}
+		require.EqualValues(t, maxUnyieldedCount, stuck.loopingCount.Load())
+		_, _, err := f.Query(newRequest("stuck", "b"), time.Second)
+		require.NoError(t, err)
+	})
+}
+
+func TestAbandonedRunOfARemovedQueryFailsOnlyCallersWithItsClaims(t *testing.T) {
+	runStuckFixture(t, 2, func(t *testing.T, f *fixture, _ *stuckFunction) {
+		f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			call.ClaimObserver.ObserveClaim("sub")
+			call.Arguments = []byte(call.Identity["sub"])
+			outcome, err := f.program["stuck"].Body(call)
+			outcome.ClaimsRead = []string{"sub"}
+			return outcome, err
+		}}
+		f.write("a", "block")
+		queryAs := func(subject string, timeout time.Duration) error {
+			request := newRequest("personal", "")
+			request.Identity = function.Identity{"sub": strconv.Quote(subject)}
+			_, _, err := f.Query(request, timeout)
+			return err
+		}
+		require.Error(t, queryAs("a", time.Second))
+		sleepFor(functiontest.NativeTimeLimit + time.Second)
+		require.Equal(t, errorcode.FunctionTimeout, function.ToError(queryAs("a", time.Second)).Code)
+		require.NoError(t, queryAs("b", time.Second))
+	})
+}
+
+func TestQueryThatHasRecoveredIsNotFailedByTheLoopsOfOthers(t *testing.T) {
+	runStuckFixture(t, 8, func(_ *testing.T, f *fixture, _ *stuckFunction) {
+		r := f.subscribe(newRequest("stuck", "a"))
+		f.subscribe(newRequest("stuck", "b"))
+		f.write("a", "loop")
+		f.write("a", "new")
+		sleepFor(time.Minute)
+		f.write("b", "loop")
+		sleepFor(time.Minute)
+		f.write("a", "last")
+		r.requireEvents("", "stale", "function_timeout", "new", "last")
 	})
 }
 

@@ -24,6 +24,7 @@ type profile struct {
 	templates      atomic.Pointer[[]readTemplate]
 	loadedRunCount atomic.Uint64 // of the first runs that have loaded keys
 	runCounts      watchdog.RunCounts
+	abandoned      abandonedRuns
 	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.

@@ -75,9 +75,8 @@ type query struct {
 	resultState
 	validity
 	schedule
-	throttle   *throttle      // nil without a minInterval
-	retryTimer host.Timer     // in the state backingOff
-	abandoned  *abandonedRuns // nil without such a run
+	throttle   *throttle  // nil without a minInterval
+	retryTimer host.Timer // in the state backingOff
 
 	// In the state parked, these two and schedule.pinned belong to the holder of the list that the query is in.
 	unresolved cache.ReadSet // the spans not yet seen at pinned

@@ -35,7 +35,6 @@ type refresh struct {
 	needsRun        bool
 	hasSubqueries   bool
 	claimNames      []string
-	abandoned       *abandonedRuns
 	isResolved      bool        // the frontiers of readSet have reached stamp
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
@@ -93,9 +92,10 @@ func (s *Scheduler) refreshQuery(q *query, w *worker, canRun bool) bool {
 // runQuery ends a refresh by a run. The run checks patched, unless that is zero. suspended is nil unless it repeats an attempt.
 func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, arguments []byte, patched *patchedRun, suspended *firstRun) {
 	q := r.query
+	abandoned := r.listAbandonedRuns()
 	if suspended == nil {
-		if err := s.checkAbandonedRuns(r); err != nil {
-			s.failRefresh(r, err, nil)
+		if blocking := s.findBlockingRun(r, abandoned); blocking != nil {
+			s.failRefresh(r, blocking.failure, blocking.claimNames)
 			return
 		}
 	}
@@ -128,10 +128,11 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	}
 	permit.Release(err == nil)
 	if errors.Is(err, errAbandoned) {
-		q.endAbandonedRun()
+		q.profile.abandoned.removeRuns(w.abandonedRun)
 		return
 	}
 	if err == nil {
+		q.profile.abandoned.removeRuns(abandoned...)
 		err = kv.CheckValidity(s.store, w.snapshot.GetClock().ValidUntil)
 	}
 	if suspended != nil && err == nil && outcome.Thrown == nil {
@@ -183,7 +184,6 @@ func (s *Scheduler) beginRefresh(q *query) (refresh, bool) {
 		hasSubqueries:   q.hasSubqueries,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
-		abandoned:       q.abandoned,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
 	if r.isProbe {

@@ -31,13 +31,14 @@ type worker struct {
 	watchdog watchdog.Watchdog
 
 	// Of the current run:
-	runCounts   *watchdog.RunCounts // of the query's function
-	isAbandoned bool
-	isWatched   bool
-	stamp       kv.Stamp
-	needsPermit bool // once it reads storage
-	permit      batch.Permit
-	load        cache.Load // of a first run, until its first miss
+	runCounts    *watchdog.RunCounts // of the query's function
+	isAbandoned  bool
+	abandonedRun *abandonedRun // if isAbandoned, unless it is for a barrier
+	isWatched    bool
+	stamp        kv.Stamp
+	needsPermit  bool // once it reads storage
+	permit       batch.Permit
+	load         cache.Load // of a first run, until its first miss
 }
 
 // frame records the run of a query or a subquery.
