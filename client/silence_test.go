@@ -169,6 +169,27 @@ func TestClientLeavesASocketThatDeliversNothingAfterAnOutage(t *testing.T) {
 	}
 }
 
+// The server sends heartbeats before it has read the pings of all its clients.
+func TestClientStaysIfItsPingWaitsAfterAPauseOfAllServers(t *testing.T) {
+	const pauseTime, backlogTime = 3 * time.Second, 3 * time.Second
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		var readTime atomic.Int64
+		m.wrapSocket = func(socket net.Conn) net.Conn { return delayedSocket{socket, &readTime} }
+		m.connect(Options{URLs: testURLs[:1]})
+		m.wrapSocket = nil
+		readTime.Store(time.Now().Add(pauseTime + backlogTime).UnixNano())
+		server := m.servers[testURLs[0]]
+		server.delay = 10 * time.Minute // what it would send meanwhile never arrives
+		m.advanceTime(pauseTime)
+		server.delay, server.handshakeDelay = 0, time.Second
+		m.advanceTime(defaultHeartbeatInterval)
+		dialCount := server.dialCount
+		m.advanceTime(2 * backlogTime)
+		require.Empty(m.t, m.disconnects)
+		require.Equal(m.t, dialCount, server.dialCount)
+	})
+}
+
 func TestDialsOfASilenceWaitForABusyServer(t *testing.T) {
 	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs[:2]})

@@ -8,6 +8,9 @@
   The model of TCP in `client/link_model_test.go` shows the same: outages of 6.55 to 7.3 s were followed by waits of 6.0 to 6.7 s, and all others of up to 16 s by at most 1.0 s.
 - **Fix:** After a silence of over `maxStalenessMs`, the client expects the answer to its ping. It races for a new socket at a renewal that the server sent a ping's timeout after the silence had ended, if that answer has not preceded it.
   The rule compares the server's time of sending, so an answer that waits behind a download starts no race. Ending a silence only with that answer would have restarted such downloads.
+- **First attempt:** That rule alone also fired after a pause of all servers, which send heartbeats before they have read all pings. In `chaos --scale 0.01 --faults pause-all` on one saturated core, the dials rose from 15,100 to 18,100
+  in two alternating pairs of runs. The client now also needs a renewal that was sent during the silence. Two runs then had 15,200 and 17,200 dials, and 1,900 and 4,700 late updates,
+  against 2,600 and 5,500 without any rule, and 11,400 and 20,500 with the first.
 - **Result:** The test that found it had 0 of 36 late mutations, and a worst wait of 1.2 s.
 - **Cost:** In the model of shared links, the dials for each client rose from 6.4 to 6.8 with a queue of 0.2 s, and by at most 0.2 in the six other scenarios. A large upload that was in progress during the outage may start again.
 - **Tests:** `TestCallsDoNotWaitForTheTCPBackoffAfterAnOutage`, `TestClientLeavesASocketThatDeliversNothingAfterAnOutage`, and two in `silence.test.ts`. The mock servers now answer a ping as the gateway does, with a heartbeat and a separate renewal.

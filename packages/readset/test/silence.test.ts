@@ -52,10 +52,22 @@ test("a client leaves a socket that delivers nothing to the server after a long 
   void client.mutate("m:claim", {});
   await simulation.advanceTime(7000);
   simulation.silentSocketCount = 0;
-  simulation.deliverMessage(""); // before the next dial
+  simulation.deliverMessage(JSON.stringify({ type: "heartbeat", timeMs: 8800, lagMs: 2 })); // before the next dial
   await simulation.advanceTime(1500);
   assert.equal(counts.request, 3);
   assert.equal(simulation.openSocketCount, 1);
+});
+
+test("a client stays if its ping waits in the backlog of a server that was paused", async () => {
+  const { simulation } = await connectInSimulation(listUrls(3));
+  simulation.silentSocketCount = Infinity;
+  simulation.stalledUplinkCount = 1;
+  await simulation.advanceTime(7000);
+  simulation.silentSocketCount = 0;
+  simulation.deliverMessage("");
+  const dialCount = simulation.dialedUrls.length;
+  await simulation.advanceTime(3000);
+  assert.equal(simulation.dialedUrls.length, dialCount);
 });
 
 test("a client stays after a long silence if the answer to its ping waits behind a download", async () => {

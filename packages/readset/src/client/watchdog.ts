@@ -39,9 +39,10 @@ export class Watchdog {
   #pingTimeoutMs: number | undefined;
   /**
    * Set while the ping of a long silence is unanswered. Each direction of TCP backs off by itself, so the client's lines
-   * may wait for as long again as the outage has lasted.
+   * may wait for as long again as the outage has lasted. A renewal that was sent before `outageMs` shows such an outage.
+   * A server that was paused has sent none, and only has the pings of all its clients to read.
    */
-  #uplinkCheck: { pongDeadlineMs: number; race?: AbortController } | undefined;
+  #uplinkCheck: { pongDeadlineMs: number; outageMs: number; hasOutage?: boolean; race?: AbortController } | undefined;
 
   constructor(
     private readonly dialer: Dialer,
@@ -70,8 +71,11 @@ export class Watchdog {
    * later renewal, and so starts no race.
    */
   recordRenewal(sentAtMs: number): void {
+    this.#recordArrival(); // `recordMessage` follows the lines of a message
     const [check, connection] = [this.#uplinkCheck, this.#connection];
-    if (!check || !connection || check.race || sentAtMs < check.pongDeadlineMs) return;
+    if (!check || !connection || check.race) return;
+    check.hasOutage ||= sentAtMs < check.outageMs;
+    if (!check.hasOutage || sentAtMs < check.pongDeadlineMs) return;
     const { signal } = (check.race = new AbortController());
     void this.#findSuccessor(connection, signal).then((successor) => {
       if (signal.aborted) successor?.close();
@@ -89,12 +93,7 @@ export class Watchdog {
     const connection = this.#connection;
     this.#endSilence();
     if (!connection) return;
-    const nowMs = this.clock.readMs();
-    if (this.#pingTimeoutMs !== undefined && nowMs - this.#lastMessageMs > this.dialer.maxStalenessMs) {
-      this.#stopUplinkCheck();
-      this.#uplinkCheck = { pongDeadlineMs: nowMs + this.#pingTimeoutMs };
-    }
-    [this.#lastMessageMs, this.#pingTimeoutMs] = [nowMs, undefined];
+    this.#recordArrival();
     const timeoutMs = this.#timeoutFactor * connection.heartbeatIntervalMs * 1.25; // half of maxStalenessMs
     this.#timer.start(timeoutMs, () => this.#runAfter(this.#getBackoffMs(), () => this.#handleSilence(connection)));
   }
@@ -141,6 +140,19 @@ export class Watchdog {
       mayBeBalanced: connection.listCandidates().length === 1,
     };
     return this.dialer.runRace(race, signal).catch(() => undefined);
+  }
+
+  /** Starts the check of the uplink at the end of a long silence. */
+  #recordArrival(): void {
+    const nowMs = this.clock.readMs();
+    if (this.#pingTimeoutMs !== undefined && nowMs - this.#lastMessageMs > this.dialer.maxStalenessMs) {
+      this.#stopUplinkCheck();
+      this.#uplinkCheck = {
+        pongDeadlineMs: nowMs + this.#pingTimeoutMs,
+        outageMs: nowMs - this.dialer.maxStalenessMs / 2,
+      };
+    }
+    [this.#lastMessageMs, this.#pingTimeoutMs] = [nowMs, undefined];
   }
 
   #stopUplinkCheck(): void {
