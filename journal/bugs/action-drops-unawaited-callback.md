@@ -21,11 +21,12 @@
 - **Symptom.** The action still succeeded without the rest of a callback that waited only for a timer, or was in an ignored `Promise.allSettled` or `helper().then(f).catch(log)`.
 - **Cause.** Code counted only if nothing had a reaction on its promise, so whatever was not recognized was dropped.
 - **Fix.** The engine tracks every call of an async function and every callback of `then` and `finally`. Such code is exempt only if it has lost a race: the reactions lead from its promise to the resolve function of a
-  settled promise, or to a closure over one. The action continues for the rest while a call is in progress; for a callback, only if it follows a call. It also waits for the timers of an async function that `forEach` or `map` has
-  called, unless the bytecode has no path from an `await` to a `return` or `throw`.
+  settled promise, or to a closure over one. The action continues for the rest while a call is in progress; for a callback, only if it follows a call.
 - **Failed attempt.** Waiting for the timers of all such code. An independent test found ten programs of 7038974d that then waited for a leftover timer or reached their timeout: `sleep(30000).then(() => controller.abort())`, an unused
   deadline, a heartbeat with a flag, and a recursive one, whose job repeated its effects.
-- **Still open** (`TestKnownIssueActionDropsCodeThatWaitsOnlyForATimer`). Other code that waits only for a timer stops, as 7038974d documents. `sleep(1000).then(save)` without an `await` equals the watchdog `sleep(60000).then(markSlow)`
+- **Second failed attempt** (9e6cd300). Waiting only for the timers of an async callback of `forEach` or `map` that can return. Another independent test found 12 such programs that then waited or timed out, such as hedged requests,
+  whose losers also sent theirs. A short bound on that wait would still send those. Four cases of `TestActionCompletesAsyncFunctionsThatItDoesNotAwait` went with the attempt, and their form is an expected failure again.
+- **Still open** (`TestKnownIssueActionDropsCodeThatWaitsOnlyForATimer`). Code that waits only for a timer stops, as 7038974d documents. `sleep(1000).then(save)` without an `await` equals the watchdog `sleep(60000).then(markSlow)`
   that relies on that rule, so running the timers ahead to see whether they lead to a call would not separate them either.
 - **Cost.** The answer waits for the calls of that code, also for the rest of a `Promise.all` whose rejection the handler has caught, and for a `fetch` that a library such as RxJS has timed out without aborting it.
 - **Test.** The same file. `TestActionFailsIfNothingHandlesACallAfterItsEnd` expected an ignored chain and `Promise.all` to fail; they now complete, and it uses the loser of a race.

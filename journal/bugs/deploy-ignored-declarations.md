@@ -12,6 +12,9 @@
 
 - **Symptom:** The same for a function inside an exported object, in a `.tsx` file, or in a directory that is a symbolic link. Its calls got `not_found`.
 - **Fix:** Each builder records the stack of its call, which the source maps make equal in all modules. A bundle fails to load if an export contains a function that no module exports by name.
-  The build fails for such a file if no module imports it, it looks like a definition, and its bundle keeps a builder.
+  The build fails for such a file if no module imports it, it exports what looks like a definition, and its bundle keeps a builder.
 - **Rejected:** Deploying those files would publish functions that were not served before, and compile the files of a front end.
+- **Regression:** An independent test found valid apps that the first version refused: a page that imports a module and calls any `buildQuery(...)`, and a module that is also loaded with `import()`, whose stacks have the bundler's
+  initializer. Only exports count now, and a stack ends at that initializer.
+- **Still open** (`TestKnownIssueSomeIgnoredFunctionsAreNotRefused`): Only running a `.tsx` file tells what its wrappers return, and a front end's code does not run here. Functions from one loop have one stack, and classes are not searched.
 - **Test:** `TestFunctionThatWouldBeIgnoredFailsTheDeploy` and `TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere`.

@@ -27,26 +27,22 @@ func deployHandler(t *testing.T, options, body string) *fixture {
 func TestActionCompletesAsyncFunctionsThatItDoesNotAwait(t *testing.T) {
 	t.Parallel()
 	for name, body := range map[string]string{
-		"call":               `[1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
-		"fetch":              `[1, 2, 3].forEach(async () => { await (await fetch(url + "/echo")).text(); await schedule(); });`,
-		"caught":             `[1, 2, 3].forEach(async () => { try { await read(); await schedule(); } catch {} });`,
-		"catch":              `[1, 2, 3].forEach(() => (async () => { await read(); await schedule(); })().catch(console.error));`,
-		"nested":             `void (async () => { await read(); [1, 2, 3].map(async () => { await read(); await schedule(); }); })();`,
-		"large heap":         `globalThis.buffer = new Uint8Array(40 << 20); [1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
-		"timer":              `[1, 2, 3].forEach(async () => { await sleep(10); await schedule(); });`,
-		"loop of an element": `[1].map(async () => { for (let count = 0; ; count++) { if (count === 3) break; await sleep(1); await schedule(); } });`,
-		"after a failure":    `[1, 2, 3].forEach(() => ctx.runQuery("app:missing").catch(async () => { await read(); await schedule(); }));`,
-		"finally block":      `[1, 2, 3].forEach(async () => { try { await sleep(1); } finally { await sleep(1); await schedule(); } });`,
-		"all":                `Promise.all([1, 2, 3].map(async () => { await read(); await schedule(); }));`,
-		"allSettled":         `Promise.allSettled([1, 2, 3].map(async () => { await read(); await schedule(); }));`,
-		"rejected all":       `await Promise.all([Promise.reject(), ...[1, 2, 3].map(async () => { await sleep(10); await schedule(); })]).catch(() => {});`,
-		"then":               `[1, 2, 3].forEach(() => read().then(schedule));`,
-		"then with a catch":  `[1, 2, 3].forEach(() => (async () => read())().then(read).then(schedule).catch(console.error));`,
-		"bound callback":     `[1, 2, 3].forEach(() => Promise.all([read()]).then(schedule.bind(null)));`,
-		"finally":            `[1, 2, 3].forEach(() => fetch(url + "/echo").finally(schedule));`,
-		"early signal":       `for (const _ of [1, 2, 3]) await new Promise(async (resolve) => { resolve(); await read(); await schedule(); });`,
-		"async generator":    `void (async () => { for await (const _ of (async function* () { for (const n of [1, 2, 3]) yield read(); })()) await schedule(); })();`,
-		"timeout":            `[1, 2, 3].forEach(async () => { await fetch(url + "/hang", { signal: AbortSignal.timeout(1) }).catch(schedule); });`,
+		"call":              `[1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
+		"fetch":             `[1, 2, 3].forEach(async () => { await (await fetch(url + "/echo")).text(); await schedule(); });`,
+		"caught":            `[1, 2, 3].forEach(async () => { try { await read(); await schedule(); } catch {} });`,
+		"catch":             `[1, 2, 3].forEach(() => (async () => { await read(); await schedule(); })().catch(console.error));`,
+		"nested":            `void (async () => { await read(); [1, 2, 3].map(async () => { await read(); await schedule(); }); })();`,
+		"large heap":        `globalThis.buffer = new Uint8Array(40 << 20); [1, 2, 3].forEach(async () => { await read(); await schedule(); });`,
+		"after a failure":   `[1, 2, 3].forEach(() => ctx.runQuery("app:missing").catch(async () => { await read(); await schedule(); }));`,
+		"all":               `Promise.all([1, 2, 3].map(async () => { await read(); await schedule(); }));`,
+		"allSettled":        `Promise.allSettled([1, 2, 3].map(async () => { await read(); await schedule(); }));`,
+		"then":              `[1, 2, 3].forEach(() => read().then(schedule));`,
+		"then with a catch": `[1, 2, 3].forEach(() => (async () => read())().then(read).then(schedule).catch(console.error));`,
+		"bound callback":    `[1, 2, 3].forEach(() => Promise.all([read()]).then(schedule.bind(null)));`,
+		"finally":           `[1, 2, 3].forEach(() => fetch(url + "/echo").finally(schedule));`,
+		"early signal":      `for (const _ of [1, 2, 3]) await new Promise(async (resolve) => { resolve(); await read(); await schedule(); });`,
+		"async generator":   `void (async () => { for await (const _ of (async function* () { for (const n of [1, 2, 3]) yield read(); })()) await schedule(); })();`,
+		"timeout":           `[1, 2, 3].forEach(async () => { await fetch(url + "/hang", { signal: AbortSignal.timeout(1) }).catch(schedule); });`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -82,11 +78,14 @@ func TestActionEndsBeforeCodeThatItAbandons(t *testing.T) {
 			setTimeout(resolve, 1);
 			fetch(url + "/hang", { signal: new AbortController().signal }).then((response) => resolve(response.status));
 		});`, false},
-		"elements that lose a race": {`await Promise.race([Promise.all([1].map(async () => { await sleep(1e6); await schedule(); })), 0]);`, false},
-		"unresumable callback":      {`new Promise(() => {}).then(schedule);`, true},
-		"timeout of a race":         {`await Promise.race([read(), sleep(1e6).then(schedule), (async () => { await sleep(1e6); await schedule(); })()]);`, false},
-		"loser of any":              {`await Promise.any([sleep(1e6).then(schedule).finally(schedule), 0]);`, false},
-		"losers in allSettled":      {`await Promise.race([Promise.allSettled([Promise.all([sleep(1e6).then(schedule)])]), 0]);`, false},
+		"elements after a rejection": {`await Promise.all([Promise.reject(), ...[1].map(async () => { await sleep(1e6); await schedule(); })]).catch(() => {});`, true},
+		"hedged requests":            {`await new Promise((resolve) => [0, 1e6].forEach(async (delayMs) => { await sleep(delayMs); resolve(await (delayMs ? schedule() : read())); }));`, true},
+		"stopped pollers":            {`let isDone = false; [1].map(async () => { while (!isDone) await sleep(1e6); }); await read(); isDone = true;`, true},
+		"elements that lose a race":  {`await Promise.race([Promise.all([1].map(async () => { await sleep(1e6); await schedule(); })), 0]);`, false},
+		"unresumable callback":       {`new Promise(() => {}).then(schedule);`, true},
+		"timeout of a race":          {`await Promise.race([read(), sleep(1e6).then(schedule), (async () => { await sleep(1e6); await schedule(); })()]);`, false},
+		"loser of any":               {`await Promise.any([sleep(1e6).then(schedule).finally(schedule), 0]);`, false},
+		"losers in allSettled":       {`await Promise.race([Promise.allSettled([Promise.all([sleep(1e6).then(schedule)])]), 0]);`, false},
 		"loser in a large heap": {`globalThis.buffer = new Uint8Array(40 << 20);
 			await Promise.race([(async () => { await Promise.all([sleep(1e6).then(schedule)]); })(), 0]);`, false},
 		"loser of a custom race": {`await new Promise((resolve) => { sleep(1e6).then(schedule).then(resolve).finally(schedule); resolve(); });`, false},
@@ -124,7 +123,11 @@ func TestEndlessLoopWithoutAwaitEndsAtTheTimeout(t *testing.T) {
 // Each is in the state of a heartbeat or a deadline of TestActionEndsBeforeCodeThatItAbandons.
 func TestKnownIssueActionDropsCodeThatWaitsOnlyForATimer(t *testing.T) {
 	t.Parallel()
-	for _, body := range []string{`void (async () => { await sleep(1e3); await schedule(); })();`, `sleep(1e3).then(schedule);`} {
+	for _, body := range []string{
+		`void (async () => { await sleep(1e4); await schedule(); })();`,
+		`sleep(1e4).then(schedule);`,
+		`[1, 2, 3].forEach(async () => { await sleep(1e4); await schedule(); });`,
+	} {
 		f := deployHandler(t, "", body)
 		_, err := f.admin.RunAction(t.Context(), "app:run", nil)
 		var violation error

@@ -231,9 +231,9 @@ func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value,
 }
 
 // resumeWork handles one event after the handler has returned, or returns quickjs.ErrPending if work is not to be resumed.
-// Only the callback for an element is known not to be a heartbeat or a timeout, so no other work is resumed by a timer alone.
+// Code that waits for a timer may be a heartbeat or a timeout, so a timer alone resumes nothing.
 func (i *instance) resumeWork(work quickjs.PendingWork) error {
-	if work == quickjs.ElementWork || work == quickjs.BackgroundWork && len(i.action.calls) > 0 {
+	if work == quickjs.BackgroundWork && len(i.action.calls) > 0 {
 		return i.handleNextEvent(true)
 	}
 	return quickjs.ErrPending

@@ -26,7 +26,11 @@ type moduleDeclarations struct {
 func (d moduleDeclarations) locateDefinition(stack string) string {
 	var positions strings.Builder
 	for _, position := range modulePositionPattern.FindAllString(stack, -1) {
-		positions.WriteString(d.stacks.mapFrame(position + "\n"))
+		mapped := d.stacks.mapFrame(position + "\n")
+		if mapped == "" && positions.Len() > 0 {
+			break // the bundler's lazy initializer of a file, whose callers differ between modules
+		}
+		positions.WriteString(mapped)
 	}
 	return positions.String()
 }

@@ -1,12 +1,15 @@
 package typescript
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
@@ -57,6 +60,7 @@ func TestFunctionThatWouldBeIgnoredFailsTheDeploy(t *testing.T) {
 		`function users.get inside`: {"_lib.ts": wrapper, "app.ts": `import { userQuery } from "./_lib";
 			export const list = userQuery(() => null), users = { get: userQuery(() => null) };`},
 		`users.tsx defines a function`: {"users.tsx": listModule},
+		`mail.tsx defines a function`:  {"mail.tsx": `import * as readset from "readset/server"; export const send = readset.action<any>(() => null);`},
 		`mail/send.jsx defines a function`: {"_lib.ts": wrapper, "mail/send.jsx": `import { userQuery } from "../_lib";
 			export const send = userQuery(() => <p />);`},
 	} {
@@ -74,6 +78,29 @@ func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
 		"mail.tsx":      listModule,
 		"_draft.tsx":    listModule,
 		"Page.tsx":      `import { list } from "./users"; export function Page() { const rows = useQuery(list); return <p>{rows}</p> }`,
+		"Form.tsx":      `import { list } from "./users"; export function Form() { const url = buildQuery({ list }); return <p>{url}</p> }`,
+		"lazy.ts":       queryImport + `import { list } from "./users"; export const handlers = { list }, run = query(async () => Object.keys(await import("./users")));`,
 		"store.tsx":     `const createAction = (type) => ({ type }); export const add = createAction("add");`,
 	}, map[string]string{"users.ts": listModule, "_draft.ts": listModule, "node_modules/other/index.js": listModule}))
+}
+
+// See journal/bugs/deploy-ignored-declarations.md.
+func TestKnownIssueSomeIgnoredFunctionsAreNotRefused(t *testing.T) {
+	t.Parallel()
+	for name, files := range map[string]map[string]string{
+		"wrapper with another name": {
+			"_lib.ts":  queryImport + `export const authed = (handler) => query(handler);`,
+			"mail.tsx": `import { authed } from "./_lib"; export const send = authed(() => null);`,
+		},
+		"file with an imported helper": {"app.ts": `export { render } from "./mail.tsx";`, "mail.tsx": listModule + `export const render = () => "";`},
+		"static member":                {"app.ts": queryImport + `export class Admin { static list = query(() => null) }`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if loadLinkingApp(t, files, nil) == nil {
+				violation = errors.New("the app loads without its function")
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
 }

@@ -19,8 +19,8 @@ import (
 var otherSourceExtensions = []string{".tsx", ".jsx", ".cts", ".cjs"}
 
 var (
-	// definitionPattern matches a call of query, mutation, action or a wrapper with such a name.
-	definitionPattern = regexp.MustCompile(`(?:=|:|default)\s*\w*(?i:query|mutation|action)\(`)
+	// definitionPattern matches an export of a call of query, mutation, action or a wrapper with such a name.
+	definitionPattern = regexp.MustCompile(`\bexport\s+(?:default|(?:const|let|var)\s+\w+\s*=)\s*[\w.]*(?i:query|mutation|action)[(<]`)
 	hookPattern       = regexp.MustCompile(`\buse[A-Z]\w*\(`)
 )
 

@@ -46,13 +46,10 @@ type asyncState struct {
 
 	tracksPromises  bool
 	trackedPromises []trackedPromise // in the order of their tracking; some may be settled
-	elementMethods  []Value
-	hasElementCalls bool // in this run
 }
 
 func (s *asyncState) reset() {
 	s.continuations, s.jobs, s.nextJobIndex, s.trackedPromises = s.continuations[:0], s.jobs[:0], 0, s.trackedPromises[:0]
-	s.hasElementCalls = false
 }
 
 func (vm *VM) installContinuations() {
@@ -84,7 +81,7 @@ func callAsyncFunction(tls *libc.TLS, context uintptr, function, this engine.TJS
 		promise = fromEngine(callAsyncFunctionInEngine(tls, context, function, this, argumentCount, arguments, flags))
 	}
 	if vm.tracksPromises {
-		vm.trackPromise(trackedPromise{promise, fromEngine(function), Undefined, vm.isCalledForElement()})
+		vm.trackPromise(trackedPromise{promise, fromEngine(function), Undefined})
 	}
 	return promise.toEngine()
 }

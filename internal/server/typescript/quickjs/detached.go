@@ -21,25 +21,18 @@ const (
 	IdleWork
 	// BackgroundWork is any other callback or call. At a timer, it may be a heartbeat or a timeout.
 	BackgroundWork
-	// ElementWork is a call that forEach or map has made for an element, and that can return.
-	ElementWork
 )
 
 // trackedPromise is the result of a call of an async function, or of then. It has a reference to each value.
 type trackedPromise struct {
-	promise      Value
-	function     Value // the async function, or the callback for a fulfillment
-	source       Value // the receiver of then, or undefined
-	isForElement bool  // see isCalledForElement
+	promise  Value
+	function Value // the async function, or the callback for a fulfillment
+	source   Value // the receiver of then, or undefined
 }
 
 // TrackPendingWork must precede the calls that GetPendingWork reports.
 func (vm *VM) TrackPendingWork() {
 	vm.tracksPromises = true
-	for _, name := range []string{"forEach", "map"} {
-		method := engine.XJS_GetPropertyStr(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_ARRAY).toEngine(), vm.newCString(name))
-		vm.elementMethods = append(vm.elementMethods, fromEngine(method))
-	}
 	name := vm.newCString("then")
 	then := engine.XJS_NewCFunction2(vm.tls, vm.context, getFunctionPointer(callPromiseThen), name, 2, engine.EJS_CFUNC_generic, 0)
 	engine.XJS_SetPropertyStr(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_PROMISE).toEngine(), name, then)
@@ -47,7 +40,7 @@ func (vm *VM) TrackPendingWork() {
 
 func callPromiseThen(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue {
 	promise := callPromiseThenInEngine(tls, context, this, argumentCount, arguments)
-	getVM(context).trackPromise(trackedPromise{fromEngine(promise), *at[Value](arguments), fromEngine(this), false})
+	getVM(context).trackPromise(trackedPromise{fromEngine(promise), *at[Value](arguments), fromEngine(this)})
 	return promise
 }
 
@@ -59,8 +52,7 @@ func (vm *VM) trackPromise(tracked trackedPromise) {
 		vm.releaseSettledPromises(len(vm.trackedPromises))
 		vm.trackedPromises = slices.Grow(vm.trackedPromises, len(vm.trackedPromises)) // so that releasing takes amortized constant time
 	}
-	vm.trackedPromises = append(vm.trackedPromises, trackedPromise{tracked.promise.retain(), tracked.function.retain(), tracked.source.retain(), tracked.isForElement})
-	vm.hasElementCalls = vm.hasElementCalls || tracked.isForElement
+	vm.trackedPromises = append(vm.trackedPromises, trackedPromise{tracked.promise.retain(), tracked.function.retain(), tracked.source.retain()})
 }
 
 // releaseSettledPromises removes the settled promises among the first count, in a time that does not depend on the others.
@@ -85,8 +77,7 @@ func (vm *VM) GetPendingWork() PendingWork {
 	isCallback := map[Value]bool{}
 	var operations []Value
 	largest, count := NoWork, 0
-	// Only ElementWork is larger than BackgroundWork, so the search can end there unless the run has had such a call.
-	for ; count < len(vm.trackedPromises) && largest != ElementWork && (largest != BackgroundWork || vm.hasElementCalls); count++ {
+	for ; count < len(vm.trackedPromises) && largest != BackgroundWork; count++ {
 		switch tracked := vm.trackedPromises[count]; {
 		case !tracked.promise.IsPending():
 		case followsLoser[tracked.source] || tracked.source.IsPending() && hasLostRace(tracked.function):
@@ -98,8 +89,6 @@ func (vm *VM) GetPendingWork() PendingWork {
 		case vm.leadsToLostRace(tracked.promise, isLoser):
 		case tracked.source != Undefined:
 			isCallback[tracked.promise], largest = true, max(largest, IdleWork)
-		case tracked.isForElement && !hasEndlessLoop(getBytecode(tracked.function)):
-			largest = ElementWork
 		default:
 			largest = BackgroundWork
 		}
@@ -158,12 +147,6 @@ func (vm *VM) listDependents(promise Value) (dependents []Value) {
 		}
 	}
 	return dependents
-}
-
-// isCalledForElement reports whether the innermost running function is Array.prototype.forEach or map.
-func (vm *VM) isCalledForElement() bool {
-	frame := at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame
-	return frame != 0 && slices.Contains(vm.elementMethods, fromEngine(at[engine.TJSStackFrame](frame).Fcur_func))
 }
 
 // hasLostRace reports whether callback, which has not been called, is to settle a promise that is settled. Promise.race passes its

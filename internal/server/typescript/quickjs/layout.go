@@ -188,14 +188,6 @@ var autoInitFunctions [3]uintptr
 //go:linkname opcodeTable modernc.org/libquickjs._opcode_info
 var opcodeTable [263]engine.TJSOpCode
 
-// getFinalOpcodeInfo takes an opcode of generated code, in which the short opcodes replace the parser's temporary ones.
-func getFinalOpcodeInfo(opcode byte) *engine.TJSOpCode {
-	if opcode >= engine.EOP_enter_scope {
-		return &opcodeTable[int(opcode)+len(opcodeTable)-engine.EOP_COUNT]
-	}
-	return &opcodeTable[opcode]
-}
-
 // The data of the callbacks that Promise.all and allSettled, and Promise.prototype.finally, pass to then.
 const (
 	combinatorDataCount, combinatorResolveIndex = 5, 3
