@@ -17,6 +17,8 @@ It needs leases that are newer than the wait, in which half of the others have n
 | With a quarter of the remaining clients a second | 14; 14 s | 9.9; 10 s | 2.2; 4.7 s |
 | With a quarter of the clients at the start (chosen) | 7.2; 9.4 s | 6.8; 7.6 s | 2.2; 4.7 s |
 
+The first version also counted the delay of `rate_limited`. An independent test showed that one such reply made a healthy server avoided for the limit's period. Only `overloaded` counts now.
+
 **Wrong guess:** that a lack of processors reproduces it. Such a server is late in the model, and has shed its clients after 5 to 8 s without any change.
 
 | Not built | Why |

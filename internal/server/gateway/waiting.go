@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/membership"
 )
 
@@ -14,9 +15,10 @@ const (
 	maxSampledCount = 64
 )
 
-// recordRetryDelay follows the refusal of a call, which its client repeats after the delay in failure.
+// recordRetryDelay follows the refusal of a call, which its client repeats after the delay in failure. That of a rate limit would
+// follow the client.
 func (c *connection) recordRetryDelay(failure *protocol.Error) {
-	if delay := time.Duration(failure.RetryAfterMillis) * time.Millisecond; delay > maxClientWait {
+	if delay := time.Duration(failure.RetryAfterMillis) * time.Millisecond; delay > maxClientWait && failure.Code == errorcode.Overloaded {
 		endTime := int64(c.gateway.getTime() + delay - maxClientWait)
 		c.longWaitEndTime.Store(max(endTime, c.longWaitEndTime.Load()))
 		c.gateway.longWaitEndTime.Store(max(endTime, c.gateway.longWaitEndTime.Load())) // a lost update ends the search early

@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/membership"
 )
 
@@ -47,4 +48,13 @@ func TestClientWithoutAFirstResultWaitsOnlyDuringABacklogOfAdmission(t *testing.
 	waitUntil(t, func() bool { return len(s.findWaitingConnections(startTime+time.Hour, backlog)) == 1 })
 	require.Empty(t, s.findWaitingConnections(startTime+maxClientWait, backlog))
 	require.Empty(t, s.findWaitingConnections(startTime+time.Hour, Delays{}))
+}
+
+func TestOnlyARefusalForOverloadMakesAClientWait(t *testing.T) {
+	s := startServer(t, newStore())
+	s.dial()
+	for expectedCount, code := range []errorcode.Code{errorcode.RateLimited, errorcode.Overloaded} {
+		s.registry.listConnections()[0].recordRetryDelay(&protocol.Error{Code: code, RetryAfterMillis: time.Hour.Milliseconds()})
+		require.Len(t, s.findWaitingConnections(s.getTime(), Delays{}), expectedCount, code)
+	}
 }
