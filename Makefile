@@ -65,7 +65,7 @@ PREVIOUS_RELEASE := 7038974d
 test-upgrade: node_modules/.package-lock.json bin/readset-$(PREVIOUS_RELEASE)
 	go test -count 1 -tags rollingupgrade ./internal/testing/integration -v -run TestRollingUpgrade -previous-binary "$(CURDIR)/bin/readset-$(PREVIOUS_RELEASE)"
 
-# Fills processes of 1 GiB, and checks their peaks. The pools of 32 processors on four cores hold the most memory. Needs 5 GiB of it, and 10 GB of disk.
+# Fills processes of 1 GiB, and checks their peaks. The pools of 32 processors on four cores hold the most memory. Needs 6 GiB of it, and 10 GB of disk.
 MEMORY_TEST_CORES ?= 0-3
 test-memory: node_modules/.package-lock.json
 	CGO_ENABLED=0 go test -count 1 -timeout 30m -tags rollingupgrade -exec 'env GOMAXPROCS=32 taskset -c $(MEMORY_TEST_CORES)' ./internal/testing/integration -v -run TestMemoryBudget

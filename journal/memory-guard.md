@@ -37,6 +37,22 @@ first, and has the free pages returned if they are in its way.
 
 Storage needs no reservations. A worker sends a reply above 64 KiB itself, the reads that run divide a 64th of the budget without the cache among their replies, and the backlog of a connection is a list of buffers.
 
+## Measurements
+
+Every run of `make test-memory`, on four cores of a machine at a load of 65 to 130. The figures are the kernel's peaks of resident MiB; no run had a hard limit, so the page cache and socket buffers that a
+control group also counts are not in them. A limit of 1.1 times the budget is 1,126 MiB.
+
+| Three stores | Server | Server in the test of large allocations | Mutations: committed, `overloaded`, other | Queries: answered, `overloaded`, `unavailable` |
+|---|---|---|---|---|
+| 861, 872, 900 | 897 | 953 | 19, 685, 0 | 14, 90, 1 |
+| 863, 866, 909 | 914 | 903 | 15, 537, 0 | 15, 80, 0 |
+| 876, 894, 866 | 908 | 903 | 20, 513, 0 | 15, 62, 5 |
+| 874, 862, 908 | 907 | 902 | 16, 752, 4 | 8, 110, 1 |
+| 900, 901, 863 | 921 | 950 | 15, 680, 3 | 8, 89, 9 |
+| 878, 931, 873 | 908 | 903 | 24, 641, 2 | 8, 97, 1 |
+
+All bulk jobs succeeded. Over half of the actions ran and then got `outcome_unknown`, since their replies of 12 MiB exceeded the share of their one caller. There is no run on 32 real cores.
+
 ## Allocations that grow with input
 
 Peak MiB of a server with `--memory 1GiB` and a full cache, with 32 processors on four busy cores, in one run each. These are cases of `TestMemoryBudgetHoldsForLargeAllocations`.
