@@ -21,8 +21,9 @@ const (
 	silentAnswerTimeout = 10 * time.Second
 	// formerServerDialInterval is how often the Client dials a server that it has left, while that owes an action its answer.
 	formerServerDialInterval = 10 * time.Second
-	// maxRefusedRaceCount refusals in a row count as a silence. A server that shuts down refuses dials, but finishes its actions.
-	maxRefusedRaceCount = 30
+	// maxRefusedRaceCount refusals in a row outlast the longest action. A server that shuts down, or has outdated functions, refuses
+	// dials but finishes its actions.
+	maxRefusedRaceCount = int(time.Hour / formerServerDialInterval)
 )
 
 // RunAction runs an action at most once, and returns its JSON result. It waits for a connection, and sends the call to that

@@ -70,7 +70,7 @@ func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {
 		func(m *mockCluster) {
 			m.send(protocol.Response{Type: protocol.TypeDrain})
 			m.servers[testURLs[0]].isDown = true
-			m.advanceTime(time.Minute)
+			m.advanceTime(time.Hour) // the longest timeout of an action
 		},
 	} {
 		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
@@ -88,7 +88,7 @@ func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {
 func TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails(t *testing.T) {
 	for deadline, injectFault := range map[time.Duration]func(*mockServer){
 		31 * time.Second: func(server *mockServer) { server.delay = time.Minute },
-		6 * time.Minute:  func(server *mockServer) { server.isDown = true },
+		62 * time.Minute: func(server *mockServer) { server.isDown = true },
 	} {
 		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
 			m.connect(Options{URLs: testURLs[:2]})

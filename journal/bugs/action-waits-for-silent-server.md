@@ -12,7 +12,7 @@ Ending them at once was rejected: a phone leaves its server at each outage of 2 
 **Cost.** An action that is still running 10 s after such a silence reports `outcome_unknown`, even if its answer would have arrived.
 
 **After a move.** Nothing watched a server that the client had left for another reason. If it was then paused, the action waited for ever. A client now dials that server every 10 s while it owes an answer.
-A race without a hello counts as a silence if it takes its whole 10 s, or if it is the 31st refused one in a row, since a server that shuts down refuses dials but finishes its actions. It counts only while the client's current connection works.
+A race without a hello counts as a silence if it takes its whole 10 s, or once refusals have lasted for the hour that an action may take. A first limit of 5 minutes lost the result of a long action after a Go upgrade, as an independent test showed. It counts only while the client's current connection works.
 The call is thus repeated at most 30 s after a pause. That costs one handshake per 10 s for each former server with pending actions.
 
 | Rejected | Why |

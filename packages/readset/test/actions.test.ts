@@ -72,7 +72,7 @@ test("an action keeps its answer across a lost connection or a short silence", a
 
 for (const [fault, deadlineMs] of [
   ["silent", 31_000],
-  ["refusing", 360_000],
+  ["refusing", 3720_000],
 ] as const) {
   test(`an action is repeated after a server that the client has left is ${fault}`, async (t) => {
     const { simulation, client, requests, reply } = await startActionInSimulation(t);
@@ -88,6 +88,16 @@ for (const [fault, deadlineMs] of [
     assert.equal((await reply).value, "http://second.invalid/v1/action");
   });
 }
+
+test("an action keeps its answer for an hour on a server that refuses dials", async (t) => {
+  const { simulation, requests, reply } = await startActionInSimulation(t);
+  simulation.hostFaults.set("first.invalid", "refusing");
+  simulation.disconnectAll();
+  await simulation.advanceTime(3600_000);
+  assert.equal(requests.length, 1);
+  requests[0]!.sendValue();
+  assert.equal((await reply).value, "http://first.invalid/v1/action");
+});
 
 test("a server that the client has left is dialed only for the pending actions of an active client", async (t) => {
   const { simulation, client, requests, reply } = await startActionInSimulation(t);

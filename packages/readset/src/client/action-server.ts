@@ -2,8 +2,11 @@ import { DIAL_TIMEOUT_MS } from "./dial.js";
 
 /** How often a client dials a server that it has left, while that owes an action its answer. */
 const DIAL_INTERVAL_MS = 10_000;
-/** This many refusals in a row count as a silence. A server that shuts down refuses dials, but finishes its actions. */
-const MAX_REFUSED_RACE_COUNT = 30;
+/**
+ * This many refusals in a row outlast the longest action. A server that shuts down, or has outdated functions, refuses
+ * dials but finishes its actions.
+ */
+const MAX_REFUSED_RACE_COUNT = 3600_000 / DIAL_INTERVAL_MS;
 
 /** Resolves to whether the server has sent a hello, or to undefined if the client's own link may have failed. */
 export type ProbeServer = () => Promise<boolean | undefined>;
