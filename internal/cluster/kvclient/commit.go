@@ -63,6 +63,7 @@ type attempt struct {
 	committer             *committer
 	id                    *wire.TransactionID
 	sendTime, lockTimeout time.Duration
+	baseTimeout           time.Duration // for the size of the transaction, on a fast node
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
 	doubtTime time.Duration
 	// hasNotices means that the participants with keys learn of a commit from the other participants.
@@ -148,7 +149,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID, NeedsNotices: a.hasNotices && member.hasKeys}
 		extraTimeout = max(extraTimeout, a.committer.extraPrepareTimeouts[member.leader.node])
 	}
-	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
+	a.sendTime, a.baseTimeout, a.lockTimeout = a.now, timeout, timeout+min(extraTimeout, prepareTimeout)
 	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
 	leaseMillis := uint32(a.startLease().Milliseconds())
 	isWide := len(participants) > a.committer.maxListedParticipantCount
@@ -181,15 +182,18 @@ func (p *participant) sendParts(lockedPartCount int) {
 }
 
 // adaptTimeouts keeps a node that is slower than prepareTimeout from making every outcome unknown,
-// and from getting each transaction twice when it is overloaded.
+// and from getting each transaction twice when it is overloaded. The timeout becomes twice the latency of a slow answer,
+// so a latency that rises gradually causes no timeout.
 func (a *attempt) adaptTimeouts() {
 	elapsed, extraTimeouts := a.now-a.sendTime, a.committer.extraPrepareTimeouts
 	for _, member := range a.participants {
 		node := member.leader.node
-		switch {
-		case member.answer.GetTransactionState() == nil && elapsed >= a.lockTimeout:
+		switch isAnswered := member.answer.GetTransactionState() != nil; {
+		case !isAnswered && elapsed >= a.lockTimeout:
 			extraTimeouts[node] = min(max(extraTimeouts[node], 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
-		case member.answer.GetTransactionState() != nil && 2*elapsed < extraTimeouts[node]:
+		case isAnswered && 2*elapsed > a.baseTimeout:
+			extraTimeouts[node] = min(max(extraTimeouts[node], 2*elapsed-a.baseTimeout), maxExtraPrepareTimeout)
+		case isAnswered && 2*elapsed < extraTimeouts[node]:
 			extraTimeouts[node] /= 2
 		}
 	}

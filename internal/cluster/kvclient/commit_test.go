@@ -225,3 +225,25 @@ func TestPrepareTimeoutAdaptsToASlowLeader(t *testing.T) {
 		}
 	})
 }
+
+// A queue or a path that grows must not make the commits in progress time out, since their retries would lengthen the queue.
+func TestPrepareTimeoutFollowsARisingLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &scriptedNode{answer: func(*wire.Message) *wire.Message { return newState(wire.TransactionState_COMMITTED, 7) }}
+		client := startScriptedClient(t, node)
+		commitWithDelay := func(delay time.Duration) error {
+			node.mutex.Lock()
+			node.delay = delay
+			node.mutex.Unlock()
+			_, err := commitKeys(client, "a")
+			return err
+		}
+		for delay := prepareTimeout / 2; delay < 3*prepareTimeout; delay += delay / 2 {
+			require.NoError(t, commitWithDelay(delay), "delay %v", delay)
+		}
+		for range 10 {
+			require.NoError(t, commitWithDelay(0))
+		}
+		require.ErrorIs(t, commitWithDelay(3*prepareTimeout/2), kv.ErrOutcomeUnknown, "the timeout has shrunk again")
+	})
+}
