@@ -222,6 +222,8 @@ refused mutations a second return, whatever it commits. Pacing them by its own c
 The window is the number of permits that ended in the last 100 ms, so it shrank whenever commits took over 120 ms, for whatever reason. In [fleet runs](fleet.md), servers on hosts that stole
 CPU refused 13,000 to 200,000 mutations at half of their CPU. `window_test.go` models it: 1 to 12 servers, one storage queue whose speed varies by 30%, and a path delay.
 
+[A later rule](admission-base.md) replaced the guess of the base that this section chose.
+
 A long path and a queue look alike until the window changes. Each design below removed most refusals at half of the capacity. They differ when 12 servers overload one queue, which had 125 ms before:
 
 | Design | Mean queue, 12 servers | Why |

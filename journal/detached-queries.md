@@ -40,3 +40,13 @@ At the fleet's size, a server relabeled up to 133,000 detached queries a second,
 
 The reconnects take more than the 30% of the processors that are spare, so mutations queue for those seconds, and drain with that 30%. The slowest answer takes about as long as the whole backlog.
 `TestKnownIssueMassReconnectLeavesABacklogOfMutations` shows it. What remains of a reconnect is mostly its handshakes and its writes.
+
+Longer turns for mutations only move the wait. In that test's model, with refused mutations retried after a second and the load continued:
+
+| Turn of mutations | Refusals | Last resume, s | Time to normal latency, s |
+|---|---|---|---|
+| 2 ms, as it is | 13,494 | 16.0 | 26.4 |
+| 4 ms | 1,079 | 24.0 | 26.4 |
+| 8 ms | 0 | 26.7 | 26.7 |
+
+The last row would pass the test, but it leaves subscriptions stale for 11 s longer, and ends the backlog no sooner. No order of the jobs can: the time is the work of the reconnects, divided by the spare processors.

@@ -142,6 +142,10 @@ So the mix costs goodput, but the second pair shows that it is not the whole mis
 | Charge a caller for the re-runs of its commits | They run on all servers, and a commit does not name its caller |
 | Clients report their backlog | It changes the protocol, and rewards a client that overstates it |
 
+**A prototype that passes the model.** In overload, each function got processor time in proportion to its waiting callers, and a call was charged its whole cost, re-runs included. The goodput of the test's model
+rose from 55 to 109%, with 105 costly mutations among 17,373 instead of 449 among 8,788. The prototype was given each function's true cost, which no server knows: it would have to match its own commits with the
+re-runs and writes that the feed causes later. It also admits 0.6 times the costly function's share of the offered mix, so claims and postings would wait longest. That measurement was not built, and nothing ran on real processes.
+
 **Departures at 2x** are moves, and no silences. Three runs logged each sample of the balancers, and had 21, 0 and 3 departures, all after a `move`. Neither trace had a collection at its first departure. One server had no backlog,
 since it could admit all that its own clients offered. Another had to push those commits too, and its pool was 0.6 to 1 s late. The first is then a valid target. At 5x every server has a backlog, and nobody leaves.
 The leases [now count a backlog](gradual-shedding.md); `TestKnownIssueStartOfAnOverloadMovesClients` has the rest.

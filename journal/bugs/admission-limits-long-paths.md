@@ -29,5 +29,16 @@ These come from the model of that test, not from real processes. The window with
 | 400 ms | 34,671; at 10.0 s | 69%, 82%, 83% |
 
 - **Cost:** With 12 servers on a path of 200 ms, the mean queue of an overload is 225 instead of 162 ms.
-- **Open:** The refusals before the first drain, the goodput that drains cost on such a path, and the start of an overload.
-- **Tests:** `TestLongPathCarriesItsLoadOnceADrainHasMeasuredIt` and `TestOverloadOnALongPathKeepsItsGoodput`. For the rest, `TestKnownIssueLongPathCausesRefusalsBelowTheCapacity`, `TestKnownIssueOverloadOnALongPathLosesGoodput` and `TestKnownIssueOverloadStartsAboveTheTargetLatency`.
+- **Left open by that fix:** The refusals before the first drain, the goodput that drains cost on such a path, and the start of an overload.
+
+## Second fix
+
+- **Cause of what was open:** The window guessed its base from the latency alone, which a queue raises as a path does.
+- **Fix:** The base is measured in the drains, and rises between them only if the throughput falls. Drains are gentle while the base is right, and the timeout of commits follows their latency.
+  [admission-base.md](../admission-base.md) has the figures, the costs and the failed attempts. A path of 400 ms now has no refusal at half of the capacity, and a goodput of 89 to 95% in overload.
+- **Tests:** `TestSlowPathCausesNoRefusalBelowTheCapacity`, `TestLongPathCausesNoRefusalInAnyPhaseOfTheDrains`, `TestOverloadOnALongPathKeepsItsGoodput`, `TestWindowSettlesAtTheTargetLatency`,
+  `TestOverloadStartsWithTheQueueThatItKeeps` and `TestPrepareTimeoutFollowsARisingLatency`. Each failed before.
+- **A test that was wrong:** `storage-overload` required a refusal within 9 s. At 1,600 offered mutations a second, none is due by then if 1,245 commit, and the higher goodput reached that in 2 of 100 seeds.
+  It now requires a refusal once the backlog holds 2.5 s of the offered load, which at a lower goodput is sooner.
+- **Open:** A path of about 500 ms or more, which the highest target leaves too little headroom, and a path that grows during a lasting backlog, which only the next drain measures.
+  Allowing the base to rise during such a backlog made servers displace each other. `TestKnownIssueVeryLongOrGrowingPathCausesRefusals` shows both.

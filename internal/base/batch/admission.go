@@ -52,7 +52,7 @@ func (p *Pool) isAdmitted(class Class, now time.Duration) bool {
 	window := p.getWindow(class)
 	hasCapacity := len(p.busy) < maxWorkerCount/2 && window.hasCapacity(now, startedCount)
 	if class != Mutation {
-		return hasCapacity // at the lowest target, since nothing else keeps first runs from delaying updates
+		return hasCapacity
 	}
 	isAdmitted := hasCapacity && p.getUpdateDelay(now) <= maxUpdateDelay
 	window.hasBacklog, window.isBusy = window.hasBacklog || !isAdmitted, window.isBusy || hasCapacity && !isAdmitted

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"sync"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func sleepFor(duration time.Duration) {
@@ -195,29 +192,31 @@ func startEndlessCallers(pool *Pool) (checkSettled func() error) {
 func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
 		checkSettled := startEndlessCallers(pool)
-		for range (drainInterval + 2*drainTime) / windowPeriod {
+		for range time.Second / windowPeriod {
 			sleepFor(windowPeriod)
-			require.Less(t, pool.GetAdmission().WindowSize, 2200, "a larger window is tried until the first drain")
+			require.Less(t, pool.GetAdmission().WindowSize, 2200)
 		}
-		for range 700 {
+		for range 1400 {
 			sleepFor(11 * time.Millisecond)
 			require.NoError(t, checkSettled())
 		}
 	})
 }
 
-// See journal/bugs/admission-limits-long-paths.md.
-func TestKnownIssueOverloadStartsAboveTheTargetLatency(t *testing.T) {
-	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
-		checkSettled := startEndlessCallers(pool)
-		sleepFor(time.Second)
-		var violation error
-		for range 100 {
-			sleepFor(11 * time.Millisecond)
-			violation = cmp.Or(checkSettled(), violation)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
+func TestOnlyMutationsGetAHigherTargetOnALongPath(t *testing.T) {
+	for _, class := range []Class{Mutation, FirstRun, Resume} {
+		runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+			calls := &workload{pool: pool, route: Route{Class: class}, blockTime: 300 * time.Millisecond}
+			for range 2 * drainInterval / windowPeriod {
+				calls.addJobs(1)
+				sleepFor(windowPeriod)
+			}
+			sleepFor(calls.blockTime)
+			pool.mutex.Lock()
+			defer pool.mutex.Unlock()
+			require.Equal(t, class == Mutation, pool.getWindow(class).target.getPeriodCount() > minTargetPeriodCount, "class %d", class)
+		})
+	}
 }
 
 func TestPermitsExpireAndALateReleaseFreesNothing(t *testing.T) {

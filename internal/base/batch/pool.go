@@ -84,6 +84,8 @@ type Pool struct {
 func NewPool(h host.Host, processorCount int, flush func()) *Pool {
 	p := &Pool{host: h, processorCount: processorCount, flush: flush, closed: h.NewSignal()}
 	p.getWindow(Mutation).target.wallClockOffset = time.Duration(h.WallClock().UnixNano()) - h.Now()
+	// Nothing else keeps first runs from delaying updates.
+	p.getWindow(FirstRun).hasLowestTarget, p.getWindow(Resume).hasLowestTarget = true, true
 	// The steady load gets longer turns than a herd, which takes all that it is offered.
 	for class := range classCount {
 		q := &p.classes[class]

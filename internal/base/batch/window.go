@@ -26,6 +26,7 @@ const (
 // than that, and shrinks while it lasts longer.
 type window struct {
 	target                target
+	hasLowestTarget       bool // whatever the duration of its permits
 	hasBacklog            bool // work was denied admission in this period
 	isBusy                bool // late updates were a reason for that
 	period                int64
@@ -35,7 +36,7 @@ type window struct {
 	recentSize            int // the size at the end of the last period, shrunk
 	// By the period in which they began, and that in which they ended.
 	opened [maxExpiryPeriodCount]int
-	ended  [maxPathPeriodCount + 1]int
+	ended  [maxTargetPeriodCount + 1]int
 }
 
 // Permit is one unit of new work in progress.
@@ -50,7 +51,9 @@ func (w *window) advance(now time.Duration) {
 	for w.period = max(w.period, period-2*maxExpiryPeriodCount); w.period < period; {
 		w.period++
 		w.recentSize = w.getSize() - w.getSize()/shrinkDivisor
-		w.target.beginPeriod(w.period, w.openCount, w.hasBacklog, w.isBusy)
+		if !w.hasLowestTarget {
+			w.target.beginPeriod(w.period, w.openCount, w.hasBacklog, w.isBusy)
+		}
 		w.hasBacklog, w.isBusy, w.endedCount, w.ended[w.period%int64(len(w.ended))] = false, false, 0, 0
 		for earlier := max(0, w.period-w.target.getPeriodCount()); earlier < w.period; earlier++ {
 			w.endedCount += w.ended[earlier%int64(len(w.ended))]
@@ -70,7 +73,7 @@ func (w *window) endPermits(period int64, count int) {
 }
 
 func (w *window) getSize() int {
-	return cmp.Or(w.target.drainSize, max(minWindowSize, w.endedCount, w.recentSize))
+	return cmp.Or(w.target.drain.size, max(minWindowSize, w.endedCount, w.recentSize))
 }
 
 func (w *window) hasCapacity(now time.Duration, startedCount int) bool {
@@ -138,6 +141,6 @@ func (t Permit) end(isSuccess bool, now time.Duration) {
 	if isSuccess {
 		periodCount := min(w.period-t.period, maxExpiryPeriodCount)
 		w.meanDuration += (time.Duration(periodCount)*windowPeriod - w.meanDuration) / meanSampleCount
-		w.target.addSuccess(t.period, periodCount)
+		w.target.addSuccess(periodCount)
 	}
 }

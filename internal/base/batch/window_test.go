@@ -19,19 +19,25 @@ type windowModel struct {
 	serverCount int
 	// offeredRate is mutations a second of each server, and capacity is those of the storage queue.
 	offeredRate, capacity int
+	// Until loadStartTime, each server is offered lightRate instead.
+	loadStartTime time.Duration
+	// wallClockOffset shifts the drains.
+	wallClockOffset time.Duration
 	// getPathDelay returns the part of a commit's latency that does not depend on the load.
 	getPathDelay func(now time.Duration, random *rand.Rand) time.Duration
 }
 
 type windowModelResult struct {
-	refusalCount    int
-	lastRefusalTime time.Duration
+	refusalCount      int
+	initialQueueDelay time.Duration // the mean during the first drainInterval of the load
 	// These leave out the first modelWarmupTime.
 	goodputFraction                         float64 // of the capacity
 	meanQueueDelay, maxQueueDelay, meanWait time.Duration
 }
 
 const modelDuration, modelWarmupTime = 44 * time.Second, 14 * time.Second
+
+const lightRate = 250
 
 func (m windowModel) run() (result windowModelResult) {
 	type server struct {
@@ -41,8 +47,11 @@ func (m windowModel) run() (result windowModelResult) {
 	random, servers := rand.New(rand.NewPCG(1, 0)), make([]server, m.serverCount)
 	permitsByEndTime := map[time.Duration][]Permit{}
 	var idleTime time.Duration
-	var commitCount int
+	var commitCount, initialCount int
 	var pool Pool
+	for index := range servers {
+		servers[index].window.target.wallClockOffset = m.wallClockOffset
+	}
 	var slowdown float64 // of storage, which varies by 30%
 	for now := time.Duration(0); now < modelDuration; now += time.Millisecond {
 		if now%(200*time.Millisecond) == 0 {
@@ -55,15 +64,21 @@ func (m windowModel) run() (result windowModelResult) {
 					permit.end(true, clock)
 				}
 			}
-			s.arrivalTimes = append(s.arrivalTimes, slices.Repeat([]time.Duration{now}, random.IntN(2*m.offeredRate/1000+1))...)
+			if now >= m.loadStartTime {
+				s.arrivalTimes = append(s.arrivalTimes, slices.Repeat([]time.Duration{now}, random.IntN(2*m.offeredRate/1000+1))...)
+			} else if random.IntN(1000) < lightRate {
+				s.arrivalTimes = append(s.arrivalTimes, now)
+			}
 			for ; len(s.arrivalTimes) > 0 && now-s.arrivalTimes[0] >= MaxWaitTime; s.arrivalTimes = s.arrivalTimes[1:] {
 				result.refusalCount++
-				result.lastRefusalTime = now
 			}
 			for ; len(s.arrivalTimes) > 0 && s.window.hasCapacity(clock, 0); s.arrivalTimes = s.arrivalTimes[1:] {
 				idleTime = max(idleTime, now) + time.Duration(slowdown*float64(time.Second)/float64(m.capacity))
 				endTime := (idleTime + m.getPathDelay(now, random)).Truncate(time.Millisecond) + time.Millisecond
 				permitsByEndTime[endTime] = append(permitsByEndTime[endTime], pool.openPermit(&s.window))
+				if m.loadStartTime <= now && now < m.loadStartTime+drainInterval {
+					initialCount, result.initialQueueDelay = initialCount+1, result.initialQueueDelay+idleTime-now
+				}
 				if now >= modelWarmupTime {
 					commitCount++
 					result.meanWait += now - s.arrivalTimes[0]
@@ -75,6 +90,7 @@ func (m windowModel) run() (result windowModelResult) {
 		}
 		delete(permitsByEndTime, now)
 	}
+	result.initialQueueDelay /= time.Duration(cmp.Or(initialCount, 1))
 	result.meanQueueDelay /= time.Duration(cmp.Or(commitCount, 1))
 	result.meanWait /= time.Duration(cmp.Or(commitCount, 1))
 	result.goodputFraction = float64(commitCount) / (modelDuration - modelWarmupTime).Seconds() / float64(m.capacity)
@@ -113,7 +129,7 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 			return []time.Duration{130, 20, 280, 90, 170}[now/(900*time.Millisecond)%5] * time.Millisecond
 		},
 	}
-	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 125, 150, 200, 230, 250} {
+	for _, milliseconds := range []time.Duration{90, 100, 105, 110, 114, 117, 120, 123, 125, 127, 150, 200, 230, 250, 260, 300, 400} {
 		paths[(milliseconds * time.Millisecond).String()] = delayAfterOneSecond(milliseconds * time.Millisecond)
 	}
 	for name, path := range paths {
@@ -123,26 +139,81 @@ func TestSlowPathCausesNoRefusalBelowTheCapacity(t *testing.T) {
 	}
 }
 
-func TestLongPathCarriesItsLoadOnceADrainHasMeasuredIt(t *testing.T) {
-	for _, delay := range []time.Duration{260 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond} {
-		result := windowModel{serverCount: 2, offeredRate: 4000, capacity: 16000, getPathDelay: delayAfterOneSecond(delay)}.run()
-		require.Less(t, result.lastRefusalTime, 2*drainInterval, "delay %v", delay)
-		require.Less(t, result.meanWait, 150*time.Millisecond, "delay %v", delay)
+// listWallClockOffsets returns offsets that put the drains into each second of a model's drainInterval.
+func listWallClockOffsets() (offsets []time.Duration) {
+	for offset := time.Duration(0); offset < drainInterval; offset += 1100 * time.Millisecond {
+		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+func TestLongPathCausesNoRefusalInAnyPhaseOfTheDrains(t *testing.T) {
+	for name, model := range map[string]windowModel{
+		"the path becomes longer":           {offeredRate: 4000, getPathDelay: delayAfterOneSecond(400 * time.Millisecond)},
+		"the same with the smallest window": {offeredRate: 1000, getPathDelay: delayAfterOneSecond(400 * time.Millisecond)},
+		"the load rises":                    {offeredRate: 2000, loadStartTime: 8 * time.Second, getPathDelay: delayAfterOneSecond(300 * time.Millisecond)},
+	} {
+		model.serverCount, model.capacity = 2, 16000
+		for _, model.wallClockOffset = range listWallClockOffsets() {
+			require.Zero(t, model.run().refusalCount, "%s, wallClockOffset %v", name, model.wallClockOffset)
+		}
 	}
 }
 
-// The refusals precede the first drain. See journal/bugs/admission-limits-long-paths.md.
-func TestKnownIssueLongPathCausesRefusalsBelowTheCapacity(t *testing.T) {
-	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
-		t.Run(delay.String(), func(t *testing.T) {
-			knownissue.ExpectFailure(t, checkLoadBelowCapacity(delayAfterOneSecond(delay)))
+// The highest target leaves a path of 600 ms no headroom. A path that grows during a lasting backlog is measured only in the next
+// drain. See journal/bugs/admission-limits-long-paths.md.
+func TestKnownIssueVeryLongOrGrowingPathCausesRefusals(t *testing.T) {
+	for name, path := range map[string]func(time.Duration, *rand.Rand) time.Duration{
+		"600ms": delayAfterOneSecond(600 * time.Millisecond),
+		"growing": func(now time.Duration, _ *rand.Rand) time.Duration {
+			return min(5*time.Millisecond+now/50, 300*time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			model := windowModel{serverCount: 2, offeredRate: 4000, capacity: 16000, getPathDelay: path}
+			var violation error
+			for _, model.wallClockOffset = range listWallClockOffsets() {
+				if count := model.run().refusalCount; count > 0 {
+					violation = fmt.Errorf("refusalCount is %d with wallClockOffset %v, expected 0", count, model.wallClockOffset)
+					break
+				}
+			}
+			knownissue.ExpectFailure(t, violation)
 		})
 	}
 }
 
+// The queue replaces the path, so the duration does not fall, and only the drains correct the base.
+func TestOverloadReturnsToAShortQueueAfterThePathHasShortened(t *testing.T) {
+	getPathDelay := func(now time.Duration, _ *rand.Rand) time.Duration {
+		if now < drainInterval/2 {
+			return 400 * time.Millisecond
+		}
+		return 5 * time.Millisecond
+	}
+	for _, serverCount := range []int{3, 12} {
+		model := windowModel{serverCount: serverCount, offeredRate: 10_000, capacity: serverCount * 2000, getPathDelay: getPathDelay}
+		require.Less(t, model.run().meanQueueDelay, 250*time.Millisecond, "%d servers", serverCount)
+	}
+}
+
+func TestOverloadStartsWithTheQueueThatItKeeps(t *testing.T) {
+	for _, serverCount := range []int{1, 3} {
+		model := windowModel{
+			serverCount: serverCount, offeredRate: 4000, capacity: serverCount * 2000, loadStartTime: 2 * time.Second,
+			getPathDelay: delayAfterOneSecond(5 * time.Millisecond),
+		}
+		for _, model.wallClockOffset = range listWallClockOffsets() {
+			result := model.run()
+			require.Less(t, result.initialQueueDelay, result.meanQueueDelay+windowPeriod, "%d servers, wallClockOffset %v", serverCount, model.wallClockOffset)
+			require.Less(t, result.initialQueueDelay, 175*time.Millisecond, "%d servers, wallClockOffset %v", serverCount, model.wallClockOffset)
+		}
+	}
+}
+
 // runOverloadModels passes checkGoodput the goodput fraction of each overload on a path of delay, and requires a short queue.
-func runOverloadModels(t *testing.T, delay time.Duration, serverCounts []int, checkGoodput func(t *testing.T, fraction float64)) {
-	for _, serverCount := range serverCounts {
+func runOverloadModels(t *testing.T, delay time.Duration, checkGoodput func(t *testing.T, fraction float64)) {
+	for _, serverCount := range []int{1, 3, 12} {
 		for _, factor := range []int{2, 5} {
 			t.Run(fmt.Sprintf("%v/%d servers/%dx", delay, serverCount, factor), func(t *testing.T) {
 				result := windowModel{serverCount: serverCount, offeredRate: factor * 2000, capacity: serverCount * 2000, getPathDelay: delayAfterOneSecond(delay)}.run()
@@ -156,39 +227,15 @@ func runOverloadModels(t *testing.T, delay time.Duration, serverCounts []int, ch
 
 func TestOverloadKeepsItsGoodputAndAShortQueue(t *testing.T) {
 	for _, delay := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 130 * time.Millisecond, 150 * time.Millisecond, 200 * time.Millisecond} {
-		serverCounts := []int{1, 3, 12}
-		if delay == 200*time.Millisecond { // one server is in TestOverloadOnALongPathKeepsItsGoodput
-			serverCounts = serverCounts[1:]
-		}
-		runOverloadModels(t, delay, serverCounts, func(t *testing.T, fraction float64) {
+		runOverloadModels(t, delay, func(t *testing.T, fraction float64) {
 			require.Greater(t, fraction, 0.95-0.4*delay.Seconds(), "a drain leaves a long path underused")
 		})
 	}
 }
 
-const minLongPathGoodputFraction = 0.85
-
 func TestOverloadOnALongPathKeepsItsGoodput(t *testing.T) {
-	requireGoodput := func(t *testing.T, fraction float64) { require.GreaterOrEqual(t, fraction, minLongPathGoodputFraction) }
-	runOverloadModels(t, 200*time.Millisecond, []int{1}, requireGoodput)
-	runOverloadModels(t, 300*time.Millisecond, []int{3, 12}, requireGoodput)
-}
-
-// See journal/bugs/admission-limits-long-paths.md.
-func TestKnownIssueOverloadOnALongPathLosesGoodput(t *testing.T) {
-	for _, path := range []struct {
-		delay        time.Duration
-		serverCounts []int
-		minFraction  float64 // a lower goodput is a further regression
-	}{{300 * time.Millisecond, []int{1}, 0.75}, {400 * time.Millisecond, []int{1, 3, 12}, 0.65}} {
-		runOverloadModels(t, path.delay, path.serverCounts, func(t *testing.T, fraction float64) {
-			require.Greater(t, fraction, path.minFraction)
-			var violation error
-			if fraction < minLongPathGoodputFraction {
-				violation = fmt.Errorf("the goodput is %.3f of the capacity, expected at least %v", fraction, minLongPathGoodputFraction)
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
+	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
+		runOverloadModels(t, delay, func(t *testing.T, fraction float64) { require.GreaterOrEqual(t, fraction, 0.85) })
 	}
 }
 
@@ -196,7 +243,7 @@ func TestBusyProcessorsKeepTheLowestTarget(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		var chosen target
 		for period := range int64(time.Second / windowPeriod) {
-			chosen.addSuccess(period, int64(200*time.Millisecond/windowPeriod))
+			chosen.addSuccess(int64(200 * time.Millisecond / windowPeriod))
 			chosen.beginPeriod(period, minWindowSize, true, isBusy)
 		}
 		require.Equal(t, isBusy, chosen.getPeriodCount() == minTargetPeriodCount)

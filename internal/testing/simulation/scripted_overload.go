@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/testing/simulation/application"
 	"github.com/readset/readset/internal/testing/simulation/history"
 	"github.com/readset/readset/internal/testing/simulation/network"
@@ -15,6 +16,8 @@ const (
 	// minGoodputPercent of storageCapacity must commit during the overload.
 	minGoodputPercent   = 85
 	overloadSecondCount = 7
+	// maxUnrefusedBacklog is the wait for admission, and the time of a commit.
+	maxUnrefusedBacklog = batch.MaxWaitTime + 500*time.Millisecond
 )
 
 // runOverload slows functions until the server cannot keep up. It must refuse work explicitly, and
@@ -74,7 +77,10 @@ func runStorageOverload(w *world) {
 	timePerByte = time.Second / time.Duration(byteCount)
 	rate, commitCount, secondCount := choose(w, 2, 5)*storageCapacity, 0, 0
 	// Batches need fewer bytes for a commit, so the backlog at the lower rate may take longer to reach a refusal.
-	for ; secondCount < overloadSecondCount || secondCount < overloadSecondCount+2 && load.retryCount == 0; secondCount++ {
+	isRefusalDue := func() bool {
+		return secondCount >= 2*overloadSecondCount || time.Duration(load.pendingCount)*time.Second/time.Duration(rate) >= maxUnrefusedBacklog
+	}
+	for ; secondCount < overloadSecondCount || load.retryCount == 0 && !isRefusalDue(); secondCount++ {
 		goodput := load.offerForOneSecond(rate)
 		w.logger.Info("storage overload", "offered", rate, "goodput", goodput, "retries", load.retryCount, "queue", drainTime-w.PeekTime())
 		commitCount += goodput
