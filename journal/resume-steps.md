@@ -60,4 +60,5 @@ The zone holds two of the four servers, and whichever clients the earlier faults
   A `load` took 12 to 18 ms and an `install` 10 to 46. Their processes got about 4.2 of 8 cores, of which the steady load, now half as large again, needed 3.4 to 4: mutations still queued for a second after the last resume.
   The hosts took about one core, and 1.5 were idle while threads waited to be woken. The resumes that took longer than those 10 s were not traced.
 - In those two profiles, registration is 8% and the sweeps of pending queries 4%. The largest waits are for the mutex of the storage client, and then for the cache's while the feed holds it.
+- A later profile of `resume --scale 0.01` on three cores, with 94 samples, had a third of the CPU in system calls, 29% in the handshakes, 14% in functions and 3% in registration. It showed no step that a small change removes.
 - Registration is now the longest serial step: 10 µs for a subscription, or about 40,000 queries a second.

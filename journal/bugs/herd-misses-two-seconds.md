@@ -46,3 +46,6 @@ Bystanders keep their 250 ms either way. Undoing the fix was rejected, since a h
 
 **Open.** A herd that half of the processors cannot re-run in time must break one promise, and the 2 s come first: `TestKnownIssueLateHerdTakesOverHalfOfTheProcessors`.
 One that all of them cannot re-run in 2 s is late under any schedule: `TestKnownIssueHerdBeyondTheProcessorsMissesThePushDeadline`.
+
+A later profile of 16,667 Go re-runs on three cores showed no waste that a small change removes. The function had 32% of the server's CPU, the writes to sockets 19%, and registration, the only serial step, 6%.
+The check for [reflection](reflection-saw-origin-of-field.md) had 3%. Waits for mutexes were 0.7 s beside 8.9 s of CPU.

@@ -71,7 +71,7 @@ func TestBystandersWaitForOneJobOfAHerdThatIsBehindItsSchedule(t *testing.T) {
 	})
 }
 
-// The fleet's herd thus allocates 75 MB on each server. That starts collections, during which the mutations of bystanders queue.
+// The fleet's herd thus allocates 75 MB on each server. The resulting collections are suspected of delaying its bystanders.
 func TestKnownIssuePatchesOfAHerdCopyWholeResults(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		writeNumber := f.addPatchedQuery(fleetResultBytes)
