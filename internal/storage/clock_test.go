@@ -83,7 +83,7 @@ func TestLeadOfTimestampsIsReportedAndRecorded(t *testing.T) {
 		c.setClockOffsets(0)
 		c.sleep(2 * time.Second)
 		ahead := c.getStamp().Timestamp
-		require.InDelta(t, step.Seconds()-2, c.client.GetClockLead().Seconds(), 2)
+		require.InDelta(t, ahead, c.client.GetSkippedTo(), 1_000_000)
 		status, err := c.client.GetStatus(timeout)
 		require.NoError(t, err)
 		require.InDelta(t, 2000-step.Milliseconds(), status.ClockErrorMillis, 2000)

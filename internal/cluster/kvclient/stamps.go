@@ -57,8 +57,8 @@ func (s *stampSource) GetNewestStamp() kv.Stamp { return *s.newestStamp.Load() }
 // GetUnconfirmedTime implements kv.Store.
 func (s *stampSource) GetUnconfirmedTime() kv.Timestamp { return s.clock.GetUnconfirmedTime() }
 
-// GetClockLead returns how far the last fresh stamp was ahead of the storage nodes' time of day, or 0 unless that was far.
-func (s *stampSource) GetClockLead() time.Duration { return s.clock.GetClockLead() }
+// GetSkippedTo returns wire.Status.SkippedTo as of the last fresh stamp. Timestamps below it may not match their time of day.
+func (s *stampSource) GetSkippedTo() kv.Timestamp { return s.clock.GetSkippedTo() }
 
 // observeStamp requires the mutex.
 func (s *stampSource) observeStamp(stamp kv.Stamp) {

@@ -66,10 +66,8 @@ func (c *Clock) GetUnconfirmedTime() kv.Timestamp {
 	return max(c.answered.Load().GetUnconfirmedTime(), c.endedLagTime.Load())
 }
 
-// GetClockLead returns the wire.FencedStamp.ClockLeadMicros of the newest answer.
-func (c *Clock) GetClockLead() time.Duration {
-	return time.Duration(c.answered.Load().GetClockLeadMicros()) * time.Microsecond
-}
+// GetSkippedTo returns the wire.FencedStamp.SkippedTo of the newest answer.
+func (c *Clock) GetSkippedTo() kv.Timestamp { return c.answered.Load().GetSkippedTo() }
 
 // GetTimestamp returns the newest timestamp.
 func (c *Clock) GetTimestamp() kv.Timestamp { return c.timestamp.Load() }

@@ -349,8 +349,7 @@ type FencedStamp struct {
 	Fence          uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The storage nodes' time of day if timestamp is too far behind it, and otherwise 0. It is 0 in an IntentFrame.
 	UnconfirmedTime uint64 `protobuf:"varint,4,opt,name=unconfirmed_time,json=unconfirmedTime,proto3" json:"unconfirmed_time,omitempty"`
-	// How far timestamp is ahead of that time of day if that is too far, and otherwise 0. It is 0 in an IntentFrame.
-	ClockLeadMicros uint64 `protobuf:"varint,5,opt,name=clock_lead_micros,json=clockLeadMicros,proto3" json:"clock_lead_micros,omitempty"`
+	SkippedTo       uint64 `protobuf:"varint,5,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"` // as in Status. It is 0 in an IntentFrame
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -413,9 +412,9 @@ func (x *FencedStamp) GetUnconfirmedTime() uint64 {
 	return 0
 }
 
-func (x *FencedStamp) GetClockLeadMicros() uint64 {
+func (x *FencedStamp) GetSkippedTo() uint64 {
 	if x != nil {
-		return x.ClockLeadMicros
+		return x.SkippedTo
 	}
 	return 0
 }
@@ -454,13 +453,14 @@ const file_oracle_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
-	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\"\xc1\x01\n" +
+	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\"\xb4\x01\n" +
 	"\vFencedStamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12)\n" +
-	"\x10unconfirmed_time\x18\x04 \x01(\x04R\x0funconfirmedTime\x12*\n" +
-	"\x11clock_lead_micros\x18\x05 \x01(\x04R\x0fclockLeadMicrosB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
+	"\x10unconfirmed_time\x18\x04 \x01(\x04R\x0funconfirmedTime\x12\x1d\n" +
+	"\n" +
+	"skipped_to\x18\x05 \x01(\x04R\tskippedToB2Z0github.com/readset/readset/internal/cluster/wireb\x06proto3"
 
 var (
 	file_oracle_proto_rawDescOnce sync.Once

@@ -133,7 +133,7 @@ func (m *FencedStamp) CloneVT() *FencedStamp {
 	r.CatalogVersion = m.CatalogVersion
 	r.Fence = m.Fence
 	r.UnconfirmedTime = m.UnconfirmedTime
-	r.ClockLeadMicros = m.ClockLeadMicros
+	r.SkippedTo = m.SkippedTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,8 +475,8 @@ func (m *FencedStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClockLeadMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLeadMicros))
+	if m.SkippedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedTo))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -639,8 +639,8 @@ func (m *FencedStamp) SizeVT() (n int) {
 	if m.UnconfirmedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedTime))
 	}
-	if m.ClockLeadMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockLeadMicros))
+	if m.SkippedTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1525,9 +1525,9 @@ func (m *FencedStamp) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockLeadMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedTo", wireType)
 			}
-			m.ClockLeadMicros = 0
+			m.SkippedTo = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1537,7 +1537,7 @@ func (m *FencedStamp) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClockLeadMicros |= uint64(b&0x7F) << shift
+				m.SkippedTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

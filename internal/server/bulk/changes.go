@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/cluster/changelog"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/protocol"
@@ -119,6 +120,11 @@ func (c *changeStream) start(parameters url.Values) error {
 	}
 	c.store = store
 	c.position, c.maxWindowLength, c.hold = fresh.Timestamp, fresh.Timestamp, changelog.Hold{Protector: store, ID: rand.Uint64(), Margin: ResumeMargin}
+	if c.Store.GetClusterVersion() < clusterversion.SearchTerms {
+		if err := c.hold.CompactHolds(store.GetClusterInfo().SnapshotProtections, fresh.Timestamp, storageTimeout); err != nil {
+			return err
+		}
+	}
 	if fromText := parameters.Get("from"); fromText != "" {
 		from, restored, err := c.parsePastTime(fromText, fresh)
 		if err != nil {

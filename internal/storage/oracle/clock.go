@@ -75,16 +75,13 @@ func (i *issuer) isCeilingOutdated(now time.Duration) bool {
 	return i.guarded.timestamp != 0 && computeLead(clock, i.Ceiling) > maxCeilingLag
 }
 
-// compareWithTimeOfDay returns the UnconfirmedTime and the ClockLeadMicros of the wire.FencedStamp for the last timestamp.
-func (i *issuer) compareWithTimeOfDay() (unconfirmedTime kv.Timestamp, leadMicros uint64) {
-	timeOfDay, last := i.timeOfDayOffset+kv.Timestamp(i.issueTime.Microseconds()), i.intents.last.Timestamp
-	switch lag := computeLead(timeOfDay, last); {
-	case i.timeOfDayOffset == 0 || lag.Abs() <= MaxClockError:
-		return 0, 0
-	case lag < 0:
-		return 0, last - timeOfDay
+// findUnconfirmedTime returns wire.FencedStamp.UnconfirmedTime for the last timestamp.
+func (i *issuer) findUnconfirmedTime() kv.Timestamp {
+	timeOfDay := i.timeOfDayOffset + kv.Timestamp(i.issueTime.Microseconds())
+	if i.timeOfDayOffset == 0 || computeLead(timeOfDay, i.intents.last.Timestamp) <= MaxClockError {
+		return 0
 	}
-	return timeOfDay, 0
+	return timeOfDay
 }
 
 // FindUnrecordedLead returns the last timestamp if it is too far ahead of both the time of day and Settings.SkippedTo, and otherwise 0.

@@ -147,8 +147,7 @@ func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
 
 func (i *issuer) getNewest() *wire.FencedStamp {
 	if last := i.intents.last; last.Timestamp > i.newest.GetTimestamp() {
-		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence}
-		i.newest.UnconfirmedTime, i.newest.ClockLeadMicros = i.compareWithTimeOfDay()
+		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence, UnconfirmedTime: i.findUnconfirmedTime(), SkippedTo: i.SkippedTo}
 	}
 	return i.newest
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/changelog"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/bulk"
@@ -122,4 +123,22 @@ func TestRestoreForServersThatCannotPauseLeavesNoPause(t *testing.T) {
 	stored, err := kv.ReadValue(target.client, target.getFreshStamp(), keyspace.PausedActionsKey, testTimeout)
 	require.NoError(t, err)
 	require.Nil(t, stored)
+}
+
+func TestEndedStreamsBlockNoBackupAtAnyClusterVersion(t *testing.T) {
+	t.Parallel()
+	const maxProtectionCount = 256
+	for _, version := range []clusterversion.Version{clusterversion.BulkJobs, clusterversion.Latest} {
+		c := startCluster(t, localcluster.Options{StorageNodeCount: 1, ServerCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(version)}})
+		deployModules(t, c.GetURLs()[0], map[string]string{"schema.ts": fmt.Sprintf(noteTables, "")})
+		now := c.getFreshStamp().Timestamp
+		for id := range uint64(maxProtectionCount - 1) { // what the streams of killed servers leave
+			hold := changelog.Hold{Protector: c.client, ID: 1 + id, Margin: bulk.ResumeMargin}
+			require.NoError(t, hold.Advance(now, testTimeout))
+		}
+		require.Nil(t, readFirstChange(t, c.Cluster, nil).Error)
+		hold := changelog.Hold{Protector: c.client, ID: maxProtectionCount, Margin: bulk.ResumeMargin}
+		require.NoError(t, hold.Advance(now, testTimeout))
+		c.requireAdminCommand("backup", t.TempDir())
+	}
 }

@@ -19,7 +19,7 @@ import (
 //	full-TIMESTAMP-*        the files of an ordinary backup
 //	log-FROM-TO.segment     every write in (FROM, TO], over the whole key space
 //	log-FROM-TO-*.chunk     the earlier parts of a large segment, and request records
-//	log-FROM-TO.lead        at the time of day FROM, timestamps were far ahead, but below TO
+//	log-0-TO.skip           timestamps did not follow the clocks at some time before TO
 //
 // A time can be restored if a full backup precedes it, and segments cover the time in between. Each file states a fact about the cluster,
 // so writers need no lock: two of them only produce segments that overlap. A restore does not need the marker.
@@ -27,7 +27,7 @@ const archiveMarkerName = "archive.json"
 
 var archiveNamePattern = regexp.MustCompile(`^(?:full|log-(\d{16}))-(\d{16})([-.].*)$`)
 
-const segmentSuffix, leadSuffix = ".segment", ".lead"
+const segmentSuffix, skipSuffix = ".segment", ".skip"
 
 // segmentRange names a segment.
 type segmentRange struct {
@@ -48,7 +48,7 @@ func getFullLocation(location Location, timestamp kv.Timestamp) Location {
 type archive struct {
 	fullTimestamps []kv.Timestamp // ascending; only of finished backups
 	segments       []segmentRange // ascending by from
-	leads          []segmentRange
+	skippedTo      kv.Timestamp   // the highest of the files with skipSuffix
 	// lastTimestamps has, for every file but the marker, the timestamp of its full backup or the end of its segment.
 	lastTimestamps map[string]kv.Timestamp
 	hasMarker      bool
@@ -74,8 +74,8 @@ func listArchive(ctx context.Context, location Location) (*archive, error) {
 			a.fullTimestamps = append(a.fullTimestamps, to)
 		case !isFull && match[3] == segmentSuffix:
 			a.segments = append(a.segments, segmentRange{from, to})
-		case !isFull && match[3] == leadSuffix:
-			a.leads = append(a.leads, segmentRange{from, to})
+		case !isFull && match[3] == skipSuffix:
+			a.skippedTo = max(a.skippedTo, to)
 		}
 	}
 	slices.Sort(a.fullTimestamps)

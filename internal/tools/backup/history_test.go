@@ -311,22 +311,25 @@ func TestTimeOfDayIsRefusedWhereTimestampsWereBehind(t *testing.T) {
 	require.NoError(t, checkTimeOfDay(segments, 80*secondMicros))
 }
 
-func TestTimeOfDayIsRefusedWhereTimestampsWereAhead(t *testing.T) {
+func TestTimeOfDayIsRefusedBeforeASkipThatTheBackupDidNotWitness(t *testing.T) {
 	t.Parallel()
 	source, location := startEmptyCluster(t), directory(t.TempDir())
-	b := startSteppedBackup(t, source, location)
-	earlier := b.logPairs(newRow("earlier"))
-	time.Sleep(time.Until(time.UnixMicro(int64(earlier)).Add(time.Second))) // a new leader's timestamps may be that far ahead
-	require.NoError(t, source.SkipToTimestamp(earlier+kv.Timestamp(time.Hour.Microseconds()), DefaultTimeout))
-	b.logPairs(newRow("v"))
-	b.logPairs(newRow("w"))
+	earlier := startSteppedBackup(t, source, location).logPairs(newRow("earlier"))
 	verifyAt := func(text string) error {
 		_, _, err := Verify(t.Context(), location, Options{Time: text})
 		return err
 	}
-	require.ErrorContains(t, verifyAt(time.Now().Add(time.Second).Format(time.RFC3339Nano)), "pass a timestamp instead")
-	require.NoError(t, verifyAt(time.UnixMicro(int64(earlier)).Add(-time.Microsecond).Format(time.RFC3339Nano)))
-	require.NoError(t, verifyAt(fmt.Sprint(b.end.Timestamp)))
+	formatTimeOfDay := func(timestamp kv.Timestamp) string { return time.UnixMicro(int64(timestamp)).Format(time.RFC3339Nano) }
+	require.NoError(t, verifyAt(formatTimeOfDay(earlier)))
+	require.NoError(t, source.SkipToTimestamp(earlier+kv.Timestamp(time.Second.Microseconds()), DefaultTimeout))
+	for range 2 { // the second writer finds the file of the first
+		b, err := openSteppedBackup(t, source, location)
+		require.NoError(t, err)
+		later := b.logPairs(newRow("later"))
+		require.ErrorContains(t, verifyAt(formatTimeOfDay(earlier)), "pass a timestamp instead")
+		require.NoError(t, verifyAt(fmt.Sprint(earlier)))
+		require.NoError(t, verifyAt(formatTimeOfDay(later)))
+	}
 }
 
 // signalingWriter sends each write, unless an earlier one is still unread.

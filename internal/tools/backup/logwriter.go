@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -25,9 +26,9 @@ type logWriter struct {
 	*continuousBackup
 	hold changelog.Hold
 	// end is the end of the log, and lastName the segment that ends there, if any.
-	end      kv.Stamp
-	lastName string
-	lastLead segmentRange // that this writer has recorded
+	end       kv.Stamp
+	lastName  string
+	skippedTo kv.Timestamp // that this writer has recorded
 }
 
 // resume finds the end of the log, or starts a new log.
@@ -105,7 +106,7 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 	if endTime := startTime.Add(-time.Duration(to.Timestamp-w.end.Timestamp) * time.Microsecond); startTime.Sub(endTime) > 2*maxIdleSegmentLength {
 		w.completeTime.Store(&endTime) // as after a restart
 	}
-	if err := w.recordLead(ctx, to.Timestamp, w.client.GetClockLead()); err != nil {
+	if err := w.recordSkip(ctx, w.client.GetSkippedTo()); err != nil {
 		return err
 	}
 	if err := w.hold.Advance(w.end.Timestamp, w.getTimeout()); err != nil {
@@ -122,18 +123,17 @@ func (w *logWriter) writeSegment(ctx context.Context) error {
 	return err
 }
 
-// recordLead marks the times of day that lie behind the fresh timestamp by up to lead. The name of a file holds them, since the segments
-// with the commits of such a time may follow it by hours. One file covers the timestamps of leadFileLength.
-func (w *logWriter) recordLead(ctx context.Context, timestamp kv.Timestamp, lead time.Duration) error {
-	const leadFileLength = 10 * time.Second
-	times := segmentRange{kv.SubtractDuration(timestamp, lead+w.SegmentInterval), timestamp + kv.Timestamp(leadFileLength.Microseconds())}
-	if lead == 0 || w.lastLead.from <= times.from && timestamp < w.lastLead.to {
+// recordSkip stores skippedTo in the name of a file, since it concerns segments that were written long before.
+func (w *logWriter) recordSkip(ctx context.Context, skippedTo kv.Timestamp) error {
+	if skippedTo <= w.skippedTo {
 		return nil
 	}
-	if err := w.location.createFile(ctx, times.getPrefix()+leadSuffix, fmt.Appendln(nil, lead)); err != nil {
-		return fmt.Errorf("write %s%s to %v: %w", times.getPrefix(), leadSuffix, w.location, err)
+	name := segmentRange{to: skippedTo}.getPrefix() + skipSuffix
+	err := cmp.Or(w.location.removeEmptyFile(name), w.location.createFile(ctx, name, fmt.Appendln(nil, kv.FormatTime(skippedTo))))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("write %s to %v: %w", name, w.location, err)
 	}
-	w.lastLead = times
+	w.skippedTo = skippedTo
 	return nil
 }
 

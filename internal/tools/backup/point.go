@@ -71,7 +71,7 @@ func (o Options) findRestorePoint(ctx context.Context, location Location, prefer
 	}
 	point, err := o.followLog(ctx, location, files, full, timestamp)
 	if err == nil && o.Time != "" && !kv.IsTimestamp(o.Time) {
-		err = cmp.Or(checkTimeOfDay(point.segments, timestamp), checkLeads(files.leads, timestamp))
+		err = cmp.Or(checkTimeOfDay(point.segments, timestamp), checkSkip(files.skippedTo, timestamp))
 	}
 	if err != nil {
 		return nil, err
@@ -91,15 +91,14 @@ func checkTimeOfDay(segments []*segmentHeader, timestamp kv.Timestamp) error {
 	return nil
 }
 
-// checkLeads refuses a time of day, converted to timestamp, if commits from before it may have higher timestamps.
-func checkLeads(leads []segmentRange, timestamp kv.Timestamp) error {
-	for _, lead := range leads {
-		if lead.from <= timestamp && timestamp < lead.to {
-			return fmt.Errorf("the database's time was then ahead of the clocks, so earlier commits have higher timestamps, up to about %d; "+
-				"pass a timestamp instead, such as that of a mutation's reply or of `readset changes`", lead.to)
-		}
+// checkSkip refuses a time of day, converted to timestamp, below skippedTo. Nothing records since when the clocks had been wrong.
+func checkSkip(skippedTo, timestamp kv.Timestamp) error {
+	if timestamp >= skippedTo {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the database's time did not follow the clocks before %s, so the timestamps of commits may differ from their time of day; "+
+		"pass a timestamp instead, such as that of a mutation's reply or of `readset changes`, or %d if the time precedes that outage or step of the clocks",
+		kv.FormatTime(skippedTo), timestamp)
 }
 
 // readSinglePoint takes a timestamp of 0 for that of the backup.
