@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,18 +128,26 @@ func TestRestoreForServersThatCannotPauseLeavesNoPause(t *testing.T) {
 
 func TestEndedStreamsBlockNoBackupAtAnyClusterVersion(t *testing.T) {
 	t.Parallel()
-	const maxProtectionCount = 256
+	const holdCount = 130 // over half of the table
 	for _, version := range []clusterversion.Version{clusterversion.BulkJobs, clusterversion.Latest} {
 		c := startCluster(t, localcluster.Options{StorageNodeCount: 1, ServerCount: 1, StorageArguments: []string{"--max-cluster-version", fmt.Sprint(version)}})
 		deployModules(t, c.GetURLs()[0], map[string]string{"schema.ts": fmt.Sprintf(noteTables, "")})
-		now := c.getFreshStamp().Timestamp
-		for id := range uint64(maxProtectionCount - 1) { // what the streams of killed servers leave
-			hold := changelog.Hold{Protector: c.client, ID: 1 + id, Margin: bulk.ResumeMargin}
-			require.NoError(t, hold.Advance(now, testTimeout))
+		addHolds := func(firstID uint64) { // as the streams of killed servers leave them
+			now := c.getFreshStamp().Timestamp
+			for id := range uint64(holdCount) {
+				hold := changelog.Hold{Protector: c.client, ID: firstID + id, Margin: bulk.ResumeMargin}
+				require.NoError(t, hold.Advance(now, testTimeout))
+			}
 		}
-		require.Nil(t, readFirstChange(t, c.Cluster, nil).Error)
-		hold := changelog.Hold{Protector: c.client, ID: maxProtectionCount, Margin: bulk.ResumeMargin}
-		require.NoError(t, hold.Advance(now, testTimeout))
+		addHolds(1)
+		waitUntil(t, "a new stream has compacted the holds, if storage cannot merge them", func() bool {
+			time.Sleep(time.Second) // in which the server learns of them
+			require.Nil(t, readFirstChange(t, c.Cluster, nil).Error)
+			status, err := c.client.GetStatus(testTimeout)
+			require.NoError(t, err)
+			return version == clusterversion.Latest || len(status.Info.SnapshotProtections) < holdCount/2
+		})
+		addHolds(1 + holdCount)
 		c.requireAdminCommand("backup", t.TempDir())
 	}
 }
