@@ -4,7 +4,8 @@
 - **Symptom.** `export --at` and `restore --at` a later time of day had 1 of 11 rows, without an error. The status was healthy.
 - **Cause.** Timestamps stand still until the clocks have caught up. Only a [lag](time-stays-behind.md) was recorded, and the oracle compared the time of day with its clock, not with its last timestamp.
 - **Fix.** A lead of over 10 s is a problem in the status. The oracle logs a skip to its last timestamp, which moves nothing, and makes servers refuse the times of day before it, also after a failover.
-  A continuous backup writes a file whose name holds the affected times.
+  A continuous backup stores the last skip in the name of a file, and `restore` refuses the times of day before it.
+- **Failed attempt.** The backup first recorded only the lead that it saw. An independent test then restored wrong rows for a time between the step and its correction, and after a lead or a lag during which the backup was down.
 - **Rejected.** A field in each segment, as for a lag: the segments with the commits of a time can follow it by hours. The backup's own clock as the reference: a wrong one would refuse every time of day.
-- **Cost.** The status is unhealthy until the clocks have caught up. A lead of up to 10 s is not recorded, as for a lag. A backup that is down for the whole lead records nothing.
-- **Test.** `TestLeadOfTimestampsIsReportedAndRecorded`, `TestTimeOfDayIsRefusedWhereTimestampsWereAhead`.
+- **Cost.** The status is unhealthy until the clocks have caught up. A lead of up to 10 s is not recorded, as for a lag. After a skip, also that of `confirm-clock`, every earlier time of the archive needs a timestamp, which the error names.
+- **Test.** `TestLeadOfTimestampsIsReportedAndRecorded`, `TestTimeOfDayIsRefusedBeforeASkipThatTheBackupDidNotWitness`.

@@ -18,7 +18,7 @@ before that fails: the server checks each query, patch and mutation, and storage
 
 **Cost.** A peer batch has up to 10 more bytes. The journal of the oracle's clock has the other costs.
 
-**Not fixed.** A segment that is written only after the confirmation records no lag. Nothing records a lag of under 5 minutes that a stop of all voters ends.
+**Not fixed.** A backup that starts after the confirmation has since come to [record that skip](time-of-day-omits-commits.md). But nothing records a lag of under 5 minutes that a stop of all voters ends.
 
 **Tests.** `TestGuardedClock`, `TestTimeIncludesAnOutageThatOneVoterOutlasts`, `TestUnconfirmedStepRefusesOnlyCommitsThatItCouldMakeLate`, `TestClocksThatStayAheadExpireNoLaterRequest`,
 `TestMutationFailsWhileAnUnconfirmedStepCouldChangeIt`, `TestQueryIsStaleWhileAnUnconfirmedStepCouldChangeIt`, `TestExportRefusesATimeOfDayAtWhichTimestampsWereBehind`, `TestTimeOfDayIsRefusedWhereTimestampsWereBehind`.
