@@ -7,4 +7,5 @@
 - **Cost.** Each function with such a backlog reads the span once more.
 - **Blocked jobs.** Those that a lost region or a lock blocks kept a key each too. A server now keeps 65,536. Of further jobs it keeps the lowest key for each region without a leader, or else for each blocked key, and moves the scan
   back when that cause ends. One key for all causes was rejected, since the jobs of a short outage would wait for a long one. Those further jobs get no periodic recheck, and one more attempt whenever the scan returns below them.
+  With five real nodes and 90,000 jobs of a lost region, each ran once within 25 s of its return. A job of a healthy table that was scheduled right behind them waited 6.8 s for their first attempts, and a later one 0.06 s.
 - **Test.** `TestLongBacklogKeepsABoundedNumberOfKeys` and `TestBlockedJobsKeepABoundedNumberOfKeys`.
