@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -61,4 +64,41 @@ func TestCommitsTakeARelayAroundASlowLink(t *testing.T) {
 		return network.Verdict{Delay: idleTimes[packet.From] - now}
 	})
 	require.Zero(t, lateCount)
+}
+
+// The leader's timeout of a prepare assumes 4 MB/s, and starts with the first part.
+func TestKnownIssueLargeCommitOnSlowLinksAlwaysTimesOut(t *testing.T) {
+	const timePerByte = time.Microsecond
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.write("v", "a")
+		writer, writerProcess := c.newClient("writer")
+		c.sleep(time.Second)
+		idleTimes := map[string]time.Duration{} // by recipient
+		c.network.AddRule(func(packet network.Packet) network.Verdict {
+			if packet.From != "writer" {
+				return network.Verdict{}
+			}
+			idleTimes[packet.To] = max(idleTimes[packet.To], c.host.Now()) + time.Duration(packet.Envelope.SizeVT())*timePerByte
+			return network.Verdict{Delay: idleTimes[packet.To] - c.host.Now()}
+		})
+		var keys []string
+		for index := range 30 {
+			keys = append(keys, fmt.Sprintf("a%02d", index))
+		}
+		var violation error
+		for range 3 {
+			transaction, isDone := c.newTransaction(strings.Repeat("v", 100_000), keys...), false
+			writerProcess.Go(func() {
+				_, violation = writer.Commit(transaction, 15*time.Second)
+				isDone = true
+			})
+			c.waitUntil("the commit has ended", time.Minute, func() bool { return isDone })
+			if violation == nil {
+				break
+			}
+			require.True(t, errors.Is(violation, kv.ErrConflict) || errors.Is(violation, kv.ErrOutcomeUnknown) || errors.Is(violation, kv.ErrUnavailable), "%v", violation)
+			c.sleep(10 * time.Second) // in which the links drain
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }
