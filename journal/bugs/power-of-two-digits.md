@@ -15,5 +15,9 @@ so the nearest decimal of 16 digits can miss while the next one above still fits
 | A patched engine | Built: trying the next decimal above corrects 50 of the 54. A `replace` directive does not reach programs that import this module, so this repository would need a copy of the engine: 198,000 generated lines, 6 MB, for each platform |
 | Replacing `Number.prototype.toString` and `String` | Not built. `+`, property keys, `join` and `JSON.stringify` would keep the long form, so one number would have two strings in one run |
 | [Rewriting the parser's output](loop-closure.md) | Not built. It cannot reach the conversions inside built-in functions |
+| The hooks that compiled code and classes call | Not built, after a reading of `js_dtoa` in libquickjs 0.14.0. Neither it nor its callers pass through one, so they reach only what rewritten code reaches |
 
-Test: `TestKnownIssuePowerOfTwoPrintsAnExtraDigit`.
+The server's own encoder of plain data prints the shortest form. `TestPlainDataSerializesLikeStringify` compares it with the engine, and so failed for about one seed in 25, such as 15.
+It now corrects exactly these 54 texts in the engine's output with the digits of `encoding/json`, and also compares every power of two.
+
+Tests: that one, which fails if the count of 54 changes, and `TestTextOfEveryPowerOfTwoParsesToIt`.

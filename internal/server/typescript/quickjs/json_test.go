@@ -1,6 +1,7 @@
 package quickjs
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
@@ -15,6 +16,8 @@ import (
 type serializer struct {
 	vm       *VM
 	evaluate Value
+	// digitCorrections shortens the 54 powers of two that the engine prints with extra digits.
+	digitCorrections *strings.Replacer
 }
 
 func newSerializer(t testing.TB) serializer {
@@ -22,8 +25,30 @@ func newSerializer(t testing.TB) serializer {
 		return [value, () => JSON.stringify(value) ?? "null"];
 	}`)
 	t.Cleanup(vm.Close)
-	return serializer{vm, evaluate}
+	return serializer{vm, evaluate, newDigitCorrections(t, vm)}
 }
+
+// newDigitCorrections takes the right digits from encoding/json, which formats numbers as ECMAScript specifies.
+func newDigitCorrections(t testing.TB, vm *VM) *strings.Replacer {
+	var printed string
+	require.NoError(t, vm.Run(func() error {
+		printed, _ = vm.GetString(compileInRun(t, vm, "export default "+powersOfTwo+".join()"))
+		return nil
+	}))
+	var replacements []string
+	for index, text := range strings.Split(printed, ",") {
+		shortest, err := json.Marshal(math.Ldexp(1, index-1074))
+		require.NoError(t, err)
+		if text != string(shortest) {
+			require.Greater(t, len(text), len(shortest))
+			replacements = append(replacements, text, string(shortest))
+		}
+	}
+	require.Len(t, replacements, 2*54)
+	return strings.NewReplacer(replacements...)
+}
+
+const powersOfTwo = "Array.from({ length: 2098 }, (_, index) => 2 ** (index - 1074))"
 
 // compare requires that AppendPlainJSON either declines or agrees with JSON.stringify.
 func (s serializer) compare(t require.TestingT, source string) (isPlain bool) {
@@ -38,7 +63,7 @@ func (s serializer) compare(t require.TestingT, source string) (isPlain bool) {
 		text, err := s.vm.Call(elements[1])
 		require.NoError(t, err, source)
 		expected, _ := s.vm.GetString(text)
-		require.Equal(t, expected, string(actual), source)
+		require.Equal(t, s.digitCorrections.Replace(expected), string(actual), source)
 		return nil
 	}))
 	return isPlain
@@ -97,6 +122,7 @@ var unusualExpressions = []string{
 
 func TestPlainDataSerializesLikeStringify(t *testing.T) {
 	s := newSerializer(t)
+	assert.True(t, s.compare(t, powersOfTwo))
 	for _, source := range plainExpressions {
 		assert.True(t, s.compare(t, source), source)
 	}
