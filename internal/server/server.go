@@ -262,7 +262,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	}
 	tasks.Go(func() error { s.folder.Run(ctx); return nil })
 	tasks.Go(func() error {
-		s.sweeper.Run(ctx, action.ExpiredResults, action.AbandonedCalls, action.AbandonedReplies, fullAllowances)
+		s.sweeper.Run(ctx, action.ExpiredResults, action.AbandonedCalls, action.AbandonedReplies, action.AbandonedLeases, fullAllowances)
 		return nil
 	})
 	go s.variables.MaintainRedaction(ctx) // a read during an outage must not delay the exit

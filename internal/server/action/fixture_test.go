@@ -215,9 +215,9 @@ func (f *fixture) waitUntil(condition func() bool) {
 
 // receivedRequest waits in a mock service until it gets a status, or its sender gives up.
 type receivedRequest struct {
-	key, body string
-	status    chan int
-	abandoned <-chan struct{}
+	path, key, body string
+	status          chan int
+	abandoned       <-chan struct{}
 }
 
 type mockService struct {
@@ -230,7 +230,7 @@ func startMockService(t *testing.T) *mockService {
 	mock := &mockService{t: t, requests: make(chan *receivedRequest, 1000)}
 	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		received := &receivedRequest{request.Header.Get("Idempotency-Key"), string(body), make(chan int, 1), request.Context().Done()}
+		received := &receivedRequest{request.URL.Path, request.Header.Get("Idempotency-Key"), string(body), make(chan int, 1), request.Context().Done()}
 		mock.requests <- received
 		select {
 		case status := <-received.status:

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,13 +22,12 @@ import (
 
 // A client's action cannot move, so after a Go upgrade its server has to pass its calls to one that has the new code. Servers do
 // not reach each other, so a call and its reply go through storage. The transaction that deletes a stored call decides who has it:
-// one other server, which makes it once, or the sender, which then knows that it was not made.
+// one other server, which makes it once, or the sender, which then knows that it was not made. Through lease.go each of
+// the two learns of the other's end.
 
 const (
-	// claimTimeout is how long a sender waits for another server to take its call.
-	claimTimeout = 10 * time.Second
-	// replyTimeout is above the time for which the other server repeats a call and the storing of its reply.
-	replyTimeout = claimTimeout + 2*(callRetryTimeout+storageTimeout)
+	// maxCallAge is above the time for which a sender stores a call and then waits for another server to take it.
+	maxCallAge = callRetryTimeout + maxConsecutiveRenewalCount*renewalInterval
 	// Polls read the cache. A server polls faster for a second after it has found a call, since an action usually makes several.
 	idlePollInterval, busyPollInterval = 100 * time.Millisecond, 5 * time.Millisecond
 	maxForwardedCallCount              = 1024 // in progress on the server that makes them
@@ -75,36 +76,91 @@ type forwardedReply struct {
 	Error *function.Error `json:"error"`
 }
 
-var errReplyMissing = function.NewError(errorcode.OutcomeUnknown, "the server with the current Go version has not answered; the call may have had effects")
+var (
+	errReplyMissing = function.NewError(errorcode.OutcomeUnknown, "the server with the current Go version has not answered; the call may have had effects")
+	errSenderEnded  = function.NewError(errorcode.OutcomeUnknown, "the calling action on another server has ended or does not answer; the call may have had effects")
+)
 
 // forwardCall returns a nil reply and no error if no server has made the call, or will.
-func (h *runHost) forwardCall(call *hostCall) (reply *forwardedReply, _ *function.Error) {
+func (h *runHost) forwardCall(call *hostCall) (*forwardedReply, *function.Error) {
 	if h.Store.GetClusterVersion() < clusterversion.SearchTerms {
 		return nil, nil
 	}
+	isRepeatable := call.Operation == operationQuery || call.Operation == operationMutation // which commits once for its MutationID
+	for startTime, wasLost := time.Now(), false; ; wasLost = true {
+		result, failure := h.sendCall(call)
+		switch {
+		case result.reply != nil:
+			return result.reply, nil
+		case result.isWithdrawn && !wasLost:
+			return nil, nil
+		case failure != nil && !wasLost:
+			return nil, failure
+		case result.isWithdrawn || failure != nil || !isRepeatable || time.Since(startTime) > callRetryTimeout:
+			return nil, errReplyMissing
+		}
+		call.IsInDoubt = true
+	}
+}
+
+// forwardingResult is zero if another server may have made the call.
+type forwardingResult struct {
+	reply       *forwardedReply
+	isWithdrawn bool
+}
+
+// sendCall stores call once, and closes it when its lease or the action has ended.
+func (h *runHost) sendCall(call *hostCall) (forwardingResult, *function.Error) {
+	if !h.sendingLock.TryRLock() {
+		return forwardingResult{}, ErrInterrupted
+	}
+	defer h.sendingLock.RUnlock()
 	id, request := newMessageID(h.Store.GetNewestStamp().Timestamp), &h.request
 	writes, err := forwardedCalls.encodeMessage(id,
 		forwardedCall{*call, request.Principal.Identity, request.Principal.IsAdmin, request.Caller, request.depth, request.logID})
 	if err != nil {
-		return nil, function.ToError(err)
+		return forwardingResult{}, function.ToError(err)
 	}
-	if failure := h.storeWrites(writes); failure != nil {
-		return nil, failure
+	failure := h.storeWrites(append(writes, callLease{LastHolder: holderSender}.encodeWrites(id)...))
+	if failure == nil && h.holdLease(id, holderSender) != nil {
+		failure = errReplyMissing
 	}
-	if reply = h.waitForReply(id, claimTimeout); reply != nil {
-		return reply, nil
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	if failure != nil { // storage has had its callRetryTimeout
+		cancel()
 	}
-	if withdrawn, err := h.takeCall(id); withdrawn != nil && err == nil {
-		return nil, nil
+	closingHost, release := h.newLingeringHost(ctx)
+	defer release()
+	result, isClosed := closingHost.closeCall(id)
+	if !isClosed {
+		failure = cmp.Or(failure, errReplyMissing)
 	}
-	timeout := replyTimeout
-	if call.Operation == operationAction {
-		timeout += function.MaxActionTimeout
-	}
-	if reply = h.waitForReply(id, timeout); reply == nil {
-		return nil, errReplyMissing
-	}
-	return reply, nil
+	return result, failure
+}
+
+// newLingeringHost returns a runHost whose context ends storageTimeout after ctx.
+func (r *Runner) newLingeringHost(ctx context.Context) (_ *runHost, release func()) {
+	lingering, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(storageTimeout, cancel) })
+	return &runHost{Runner: r, ctx: lingering}, func() { stop(); cancel() }
+}
+
+// closeCall deletes all that is stored of a call. So no server takes it later, and one that has taken it ends it.
+func (h *runHost) closeCall(id messageID) (result forwardingResult, isClosed bool) {
+	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, _ kv.Stamp) (isWithdrawn bool, _ []kv.Pair, _ error) {
+		replyDeletions, replyErr := forwardedReplies.readMessage(snapshot, id, &result.reply)
+		callDeletions, callErr := forwardedCalls.readMessage(snapshot, id, new(struct{}))
+		return callDeletions != nil, slices.Concat(replyDeletions, callDeletions, []kv.Pair{newLeaseDeletion(id)}), cmp.Or(replyErr, callErr)
+	})
+	failure, _ := h.retryCall("", func() error {
+		isWithdrawn, err := transaction.Commit(storageTimeout)
+		if result.isWithdrawn = isWithdrawn && err == nil; result.reply != nil {
+			return nil // after an error, a sweep deletes it
+		}
+		return convertCommitError(err, "the call may have been closed")
+	})
+	return result, failure == nil
 }
 
 // storeWrites commits writes at most once.
@@ -115,24 +171,6 @@ func (h *runHost) storeWrites(writes []kv.Pair) *function.Error {
 		return convertCommitError(err, "the call may have been made by a server with the current Go version")
 	})
 	return failure
-}
-
-// waitForReply deletes and returns a reply. It returns nil after timeout, or at the end of the action.
-func (h *runHost) waitForReply(id messageID, timeout time.Duration) (reply *forwardedReply) {
-	ctx, cancel := context.WithTimeout(h.ctx, timeout)
-	defer cancel()
-	for interval := busyPollInterval; sleepUnlessDone(ctx, interval); interval = min(interval+time.Millisecond, idlePollInterval) {
-		var deletions []kv.Pair
-		err := h.Cache.View(h.Cache.GetRecentStamp(), storageTimeout, func(snapshot function.Snapshot) (err error) {
-			deletions, err = forwardedReplies.readMessage(snapshot, id, &reply)
-			return err
-		})
-		if err == nil && deletions != nil {
-			_, _ = h.Transactor.Transact(storageTimeout, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) { return deletions, nil }) // or else a sweep does
-			return reply
-		}
-	}
-	return nil
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) (hasSlept bool) {
@@ -147,12 +185,12 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) (hasSlept bool
 var errCallAbsent = errors.New("the forwarded call is taken")
 
 // takeCall deletes and returns a stored call. It returns nil if another transaction has done so.
-func (h *runHost) takeCall(id messageID) (call *forwardedCall, _ *function.Error) {
+func (h *runHost) takeCall(id messageID, holder leaseHolder) (call *forwardedCall, _ *function.Error) {
 	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, _ kv.Stamp) (call *forwardedCall, deletions []kv.Pair, err error) {
 		if deletions, err = forwardedCalls.readMessage(snapshot, id, &call); err == nil && deletions == nil {
 			err = errCallAbsent
 		}
-		return call, deletions, err
+		return call, append(deletions, callLease{LastHolder: holder}.encodeWrites(id)...), err
 	})
 	failure, _ := h.retryCall("", func() (err error) {
 		if call, err = transaction.Commit(storageTimeout); errors.Is(err, errCallAbsent) {
@@ -193,7 +231,7 @@ func (r *Runner) listForwardedCalls(maxCount int) (ids []messageID) {
 	}
 	at := r.Cache.GetRecentStamp()
 	err := r.Cache.View(at, storageTimeout, func(snapshot function.Snapshot) (err error) {
-		ids, err = forwardedCalls.listMessages(snapshot, at, callRetryTimeout+claimTimeout, maxCount)
+		ids, err = forwardedCalls.listMessages(snapshot, at, maxCallAge, maxCount)
 		return err
 	})
 	if err != nil || len(ids) == 0 || cmp.Or(function.CheckNotRestoring(at), r.Catalog.CheckGoCode(at)) != nil {
@@ -207,8 +245,15 @@ func (r *Runner) serveForwardedCall(id messageID) {
 		return
 	}
 	defer r.forwardingLock.RUnlock()
-	host := &runHost{Runner: r, ctx: r.lifetime}
-	call, failure := host.takeCall(id)
+	ctx, cancel := context.WithCancelCause(r.lifetime)
+	defer cancel(errEnded)
+	host := &runHost{Runner: r, ctx: ctx}
+	holder := leaseHolder(rand.Uint64() | 1)
+	go func() { // from the start, since taking a large call can be slow
+		_ = host.holdLease(id, holder) // without storage, this server cannot tell whether the sender is alive
+		cancel(errSenderEnded)
+	}()
+	call, failure := host.takeCall(id, holder)
 	if call == nil || failure != nil {
 		return
 	}
@@ -224,10 +269,9 @@ func (r *Runner) serveForwardedCall(id messageID) {
 	if err != nil {
 		writes, _ = forwardedReplies.encodeMessage(id, forwardedReply{Error: function.ToError(err)}) // it is small
 	}
-	ctx, cancel := context.WithCancel(context.Background()) // the sender also needs to learn of an interruption
-	defer cancel()
-	defer context.AfterFunc(r.lifetime, func() { time.AfterFunc(storageTimeout, cancel) })()
-	if failure := (&runHost{Runner: r, ctx: ctx}).storeWrites(writes); failure != nil {
+	replyHost, release := r.newLingeringHost(r.lifetime) // the sender also needs to learn of an interruption
+	defer release()
+	if failure := replyHost.storeWrites(append(writes, newLeaseDeletion(id))); failure != nil {
 		r.Logger.Warn("could not store the reply to a call of an action on another server", "function", call.Name, "request_id", call.LogID, "error", failure)
 	}
 }

@@ -33,6 +33,7 @@ type mailbox []byte
 var (
 	forwardedCalls   = mailbox(keyspace.ClusterState.NewKey('f', 'c'))
 	forwardedReplies = mailbox(keyspace.ClusterState.NewKey('f', 'r'))
+	forwardedLeases  = mailbox(keyspace.ClusterState.NewKey('f', 'l'))
 )
 
 const maxMessageBytes = kv.MaxTransactionBytes - kv.MaxValueBytes
@@ -41,6 +42,7 @@ const maxMessageBytes = kv.MaxTransactionBytes - kv.MaxValueBytes
 var (
 	AbandonedCalls   = forwardedCalls.newSweepRule()
 	AbandonedReplies = forwardedReplies.newSweepRule()
+	AbandonedLeases  = forwardedLeases.newSweepRule()
 )
 
 func (m mailbox) newSweepRule() sweep.Rule {
@@ -57,6 +59,10 @@ func (m mailbox) getAgeBound(at kv.Stamp, age time.Duration) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(m), at.Timestamp-min(at.Timestamp, kv.Timestamp(age.Microseconds())))
 }
 
+func (m mailbox) newPartKey(id messageID, partIndex int) []byte {
+	return slices.Concat(m, id[:], []byte{byte(partIndex)})
+}
+
 // encodeMessage returns the writes that store message.
 func (m mailbox) encodeMessage(id messageID, message any) (writes []kv.Pair, _ error) {
 	text, err := json.Marshal(message)
@@ -67,7 +73,7 @@ func (m mailbox) encodeMessage(id messageID, message any) (writes []kv.Pair, _ e
 		return nil, function.NewLimitError("a call that passes to a server with the current Go version takes %d bytes; the limit is %d", len(text), maxMessageBytes)
 	}
 	for part := range slices.Chunk(text, kv.MaxValueBytes) {
-		writes = append(writes, kv.Pair{Key: slices.Concat(m, id[:], []byte{byte(len(writes))}), Value: part})
+		writes = append(writes, kv.Pair{Key: m.newPartKey(id, len(writes)), Value: part})
 	}
 	return writes, nil
 }

@@ -79,6 +79,8 @@ type Runner struct {
 	runs      sync.WaitGroup // of reservations
 	// forwardingLock is held for reading by each call of another server that is in progress, and for good after Shutdown.
 	forwardingLock sync.RWMutex
+	// sendingLock is the same for the calls that this server has passed to another, whose closing can outlast their runs.
+	sendingLock sync.RWMutex
 }
 
 // NewRunner returns a Runner. The caller must call Shutdown.
@@ -102,6 +104,7 @@ func (r *Runner) Shutdown(gracePeriod time.Duration) {
 	r.forwardingLock.Lock()
 	r.runs.Wait()
 	r.interrupt(ErrInterrupted)
+	r.sendingLock.Lock()
 	r.transport.CloseIdleConnections()
 }
 

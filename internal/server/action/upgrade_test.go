@@ -20,6 +20,9 @@ import (
 	"github.com/readset/readset/internal/server/servertest"
 )
 
+// nestedPath identifies the request of the action that billing:abandonCall starts and does not wait for.
+const nestedPath = "/nested"
+
 // newBillingConfig has a Go app whose action billing:charge posts to a URL, and then increments the counter "charges".
 func newBillingConfig(t *testing.T, config server.Config, version string) server.Config {
 	app := newGoApp()
@@ -35,6 +38,30 @@ func newBillingConfig(t *testing.T, config server.Config, version string) server
 		return version + " " + subject, nil
 	})
 	readset.InternalQuery(app, "billing:echo", func(_ *readset.QueryContext, args nameArguments) (string, error) { return args.Name, nil })
+	readset.InternalAction(app, "billing:postWithoutTimeout", func(ctx *readset.ActionContext, args urlArguments) (string, error) {
+		client := ctx.NewHTTPClient()
+		client.Timeout = 0
+		response, err := client.Post(args.URL, "", nil)
+		if err != nil {
+			return "", err
+		}
+		return response.Status, response.Body.Close()
+	})
+	readset.Action(app, "billing:postTwice", func(ctx *readset.ActionContext, args urlArguments) (string, error) {
+		if _, err := post(ctx, args); err != nil {
+			return "", err
+		}
+		return readset.RunAction[string](ctx, "billing:postWithoutTimeout", args)
+	})
+	readset.Action(app, "billing:abandonCall", func(ctx *readset.ActionContext, args urlArguments) (string, error) {
+		if _, err := post(ctx, args); err != nil {
+			return "", err
+		}
+		go func() {
+			_, _ = readset.RunAction[string](ctx, "billing:postWithoutTimeout", urlArguments{args.URL + nestedPath})
+		}()
+		return post(ctx, args)
+	})
 	readset.Action(app, "billing:callAll", callAllOperations)
 	readset.Mutation(app, "billing:schedule", func(ctx *readset.MutationContext, args urlArguments) (string, error) {
 		return ctx.RunAfter(0, "billing:charge", args)
@@ -157,10 +184,14 @@ func TestCallThatNoServerTakesFailsAndIsNeverMade(t *testing.T) {
 	upgraded, finish := startOvertakenAction(t, servertest.NewConfig(), "billing:charge")
 	upgraded.stop()
 	require.Contains(t, finish(), "does not have the current version")
+	require.Empty(t, upgraded.readForwardingKeys())
+}
+
+func (f *fixture) readForwardingKeys() []kv.Pair {
 	prefix := keyspace.ClusterState.NewKey('f')
-	at, err := upgraded.config.Store.GetFreshStamp(time.Minute)
-	require.NoError(t, err)
-	results, err := upgraded.config.Store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}}}, time.Minute)
-	require.NoError(t, err)
-	require.Empty(t, results[0].Pairs)
+	at, err := f.config.Store.GetFreshStamp(time.Minute)
+	require.NoError(f, err)
+	results, err := f.config.Store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}}}, time.Minute)
+	require.NoError(f, err)
+	return results[0].Pairs
 }
