@@ -8,7 +8,7 @@ that changes every 150 ms it takes 9 to 19 s.
 **Cause.** The only backpressure is `TCP_NOTSENT_LOWAT` on the server's own socket. A proxy's two sockets accept over a megabyte, which then precedes every reply.
 
 **Fix.** On a connection with `X-Forwarded-For`, a WebSocket ping follows each 32 KiB of output. Updates and downloads wait while a window of bytes has no pong; replies and heartbeats do not.
-The window is the measured rate of delivery times two minimum round trips and 200 ms, and at least 96 KiB. Every WebSocket library answers pings, so clients of 7038974d gain too.
+The window is the measured rate of delivery times two minimum round trips and 200 ms, and at least 96 KiB and 250 kB for each second of the round trip. Every WebSocket library answers pings, so clients of 7038974d gain too.
 
 | Case | Rule |
 |---|---|
@@ -18,9 +18,21 @@ The window is the measured rate of delivery times two minimum round trips and 20
 
 **First attempt:** a minimum of 64 KiB, which is one batch. The link then idled for a round trip after each, and carried 84% of its rate in the model.
 
-**Result.** The test that found it took 0.78 and 0.86 s behind HAProxy, and 0.66 and 0.94 s behind nginx.
+**Second attempt:** each pong set the window, from a rate that included the idle time before a push. Every push then started at 96 KiB, and an independent test showed that it missed 2 s on a fast, long path.
+The rate now omits idle time, and only a pong that is later than two round trips and 200 ms shrinks the window. Shrinking only a full window was rejected: a link that becomes slow would first queue all of its old window.
 
-**Cost.** A ping and a pong for each 32 KiB. After a pause the window starts at its minimum and triples in each round trip, so a large result on a fast, long path takes a few round trips more.
+**Third attempt:** those two changes alone. The measured rate trails TCP's slow start, which cost a connection's first large push a round trip. So the minimum grows with the round trip.
+
+| Seconds for the first push; for the worst of the third to eighth. nginx, 100 Mbit/s, busy cores | 7038974d | Second attempt | Third | Final |
+|---|---|---|---|---|
+| 1 MB, round trip of 300 ms | 1.9; 0.4 | | 2.2; 0.3 | 1.9; 0.4 |
+| 1.9 MB, 400 ms | 3.0; 0.5 | 3.3; 1.6 | 3.4; 0.5 | 2.9; 0.5 |
+| 1.9 MB, 600 ms | 4.4; 0.7 | 5.2; 2.9 | 5.1; 0.8 | 4.5; 0.8 |
+| 200 kB, 1 s | 3.9; 1.2 | 4.4; 2.8 | 4.3; 1.0 | 4.1; 1.7 |
+
+**Result.** The test that found the bug took 0.9 to 2.5 s in two runs on busy cores, against 0.85 to 1.0 s in one run of the third attempt.
+
+**Cost.** A ping and a pong for each 32 KiB. A push of over twice the size of all earlier ones may take a round trip more. A link that becomes slow queues up to its old window once.
 Event streams have no pings, and a proxy that sets no such header is not noticed.
 
 **Tests.** `internal/server/gateway/flow_test.go`.

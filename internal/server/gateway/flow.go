@@ -14,6 +14,8 @@ const (
 	flowPingBytes = 32 << 10
 	// minFlowWindowBytes lets a second batch follow the first, so that a slow link does not idle. Both take a second at 1 Mbit/s.
 	minFlowWindowBytes = maxBatchBytes + flowPingBytes
+	// flowStartBytesPerSecond of the round trip are added to that minimum. On a long path, the measured rate trails TCP's slow start.
+	flowStartBytesPerSecond = 250_000
 	// flowQueueTime is how long output may wait in a proxy, besides a round trip that lets the window grow.
 	flowQueueTime = 200 * time.Millisecond
 	// flowUploadBytes of input without a pong show an upload, behind which the pong may wait.
@@ -24,8 +26,9 @@ const (
 // could not overtake those, and no value would be skipped. WebSocket pings follow the output, and their pongs acknowledge it from
 // end to end. connection.mutex guards it. See journal/bugs/proxy-buffers-delay-replies.md.
 type flowControl struct {
-	acknowledged flowPosition // by the last pong
+	acknowledged flowPosition // by the last pong, or the end of a later idle time
 	pingedCount  int64        // of the bytes before the last ping
+	batchedCount int64        // of the bytes up to the last batch that no ping has followed
 	windowBytes  int64
 	minRoundTrip time.Duration // 0 until the first pong
 	hasPinged    bool
@@ -51,8 +54,18 @@ func newFlowControl(request *http.Request, now time.Duration) *flowControl {
 	return &flowControl{acknowledged: flowPosition{Time: now}, windowBytes: minFlowWindowBytes}
 }
 
+// recordBatch reports whether a ping is due after the batch that ends at writtenCount.
+func (f *flowControl) recordBatch(writtenCount int64) (isPingDue bool) {
+	if isPingDue = writtenCount-f.pingedCount >= flowPingBytes; !isPingDue {
+		f.batchedCount = writtenCount
+	}
+	return isPingDue
+}
+
 func (f *flowControl) newPing(sent flowPosition) ws.Frame {
 	if f.pingedCount == f.acknowledged.ByteCount {
+		// The rate of delivery omits the idle time, and so must omit the earlier batches, which were delivered in it.
+		f.acknowledged = flowPosition{max(f.pingedCount, f.batchedCount), sent.Time}
 		f.restartWait(sent.Time)
 	}
 	f.pingedCount, f.hasPinged = sent.ByteCount, true
@@ -65,18 +78,25 @@ func (f *flowControl) restartWait(now time.Duration) {
 	f.inputBytes.Store(0)
 }
 
-// recordPong sets the window from the rate of delivery since its ping was sent.
+// recordPong sets the window from the rate of delivery since its ping was sent. Only a ping that has waited too long may shrink it:
+// any other may measure how little there was to send.
 func (f *flowControl) recordPong(payload []byte, now time.Duration) {
 	var ping flowPing
 	_, err := binary.Decode(payload, binary.BigEndian, &ping)
 	if err != nil || ping.Sent.ByteCount < f.acknowledged.ByteCount || ping.Sent.ByteCount > f.pingedCount {
 		return
 	}
-	if roundTrip := max(1, now-ping.Sent.Time); f.minRoundTrip == 0 || roundTrip < f.minRoundTrip {
+	roundTrip := max(1, now-ping.Sent.Time)
+	if f.minRoundTrip == 0 || roundTrip < f.minRoundTrip {
 		f.minRoundTrip = roundTrip
 	}
+	maxRoundTrip := 2*f.minRoundTrip + flowQueueTime
+	if roundTrip > maxRoundTrip {
+		f.windowBytes = 0
+	}
 	bytesPerSecond := float64(ping.Sent.ByteCount-ping.Acknowledged.ByteCount) / max(1, now-ping.Acknowledged.Time).Seconds()
-	f.windowBytes = max(minFlowWindowBytes, int64(min(maxQueuedBytes, bytesPerSecond*(2*f.minRoundTrip+flowQueueTime).Seconds())))
+	minBytes := minFlowWindowBytes + flowStartBytesPerSecond*f.minRoundTrip.Seconds()
+	f.windowBytes = max(f.windowBytes, int64(min(maxQueuedBytes, max(minBytes, bytesPerSecond*maxRoundTrip.Seconds()))))
 	f.acknowledged = flowPosition{ping.Sent.ByteCount, now}
 	f.restartWait(now)
 }
@@ -104,7 +124,7 @@ func (c *connection) pingAfterBatch() {
 	if c.flow == nil || c.isClosing {
 		return
 	}
-	if writtenCount := c.socket.countWrittenBytes(); writtenCount-c.flow.pingedCount >= flowPingBytes {
+	if writtenCount := c.socket.countWrittenBytes(); c.flow.recordBatch(writtenCount) {
 		c.queueControlFrame(c.flow.newPing(flowPosition{writtenCount, c.gateway.getTime()}))
 		c.hasRemainder = true
 	}

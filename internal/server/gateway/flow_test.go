@@ -150,18 +150,14 @@ func TestReplyOvertakesADownloadBehindAProxy(t *testing.T) {
 func TestWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	for _, bytesPerSecond := range []int64{125_000, 1_250_000, 125_000_000} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
-			type pong struct {
-				time    time.Duration
-				payload []byte
-			}
 			f := newFlowControl(&http.Request{Header: http.Header{"X-Forwarded-For": {"192.0.2.1"}}}, 0)
-			pongs := []pong{{roundTrip, f.newPing(flowPosition{}).Payload}}
+			pongs := []timedPong{{roundTrip, f.newPing(flowPosition{}).Payload}}
 			var now, idleTime, maxQueueTime time.Duration
 			for now < 20*time.Second {
 				for f.pingedCount-f.acknowledged.ByteCount < f.windowBytes {
 					maxQueueTime = max(maxQueueTime, idleTime-now)
 					idleTime = max(idleTime, now) + time.Duration(maxBatchBytes*int64(time.Second)/bytesPerSecond)
-					pongs = append(pongs, pong{idleTime + roundTrip, f.newPing(flowPosition{f.pingedCount + maxBatchBytes, now}).Payload})
+					pongs = append(pongs, timedPong{idleTime + roundTrip, f.newPing(flowPosition{f.pingedCount + maxBatchBytes, now}).Payload})
 				}
 				now = pongs[0].time
 				f.recordPong(pongs[0].payload, now)
@@ -172,4 +168,87 @@ func TestWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 			require.Less(t, maxQueueTime, 1100*time.Millisecond, name)
 		}
 	}
+}
+
+// proxiedLink is a model of a link behind an unbounded buffer.
+type proxiedLink struct {
+	*flowControl
+	bytesPerSecond           int64
+	roundTrip, now, idleTime time.Duration
+	writtenCount             int64
+	pongs                    []timedPong
+}
+
+type timedPong struct {
+	time    time.Duration
+	payload []byte
+}
+
+func newProxiedLink(bytesPerSecond int64, roundTrip time.Duration) *proxiedLink {
+	f := newFlowControl(&http.Request{Header: http.Header{"X-Forwarded-For": {"192.0.2.1"}}}, 0)
+	return &proxiedLink{flowControl: f, bytesPerSecond: bytesPerSecond, roundTrip: roundTrip, pongs: []timedPong{{roundTrip, f.newPing(flowPosition{}).Payload}}}
+}
+
+func (l *proxiedLink) receivePong() {
+	l.now = max(l.now, l.pongs[0].time)
+	l.recordPong(l.pongs[0].payload, l.now)
+	l.pongs = l.pongs[1:]
+}
+
+// pushAfterPause returns how long the last of byteCount bytes has waited for the window.
+func (l *proxiedLink) pushAfterPause(byteCount int64) time.Duration {
+	for len(l.pongs) > 0 {
+		l.receivePong()
+	}
+	l.now += 2500 * time.Millisecond
+	startTime := l.now
+	for ; byteCount > 0; byteCount -= maxBatchBytes {
+		for l.pingedCount-l.acknowledged.ByteCount >= l.windowBytes {
+			l.receivePong()
+		}
+		batchBytes := min(byteCount, maxBatchBytes)
+		l.writtenCount += batchBytes
+		l.idleTime = max(l.idleTime, l.now) + time.Duration(batchBytes*int64(time.Second)/l.bytesPerSecond)
+		if l.recordBatch(l.writtenCount) {
+			l.pongs = append(l.pongs, timedPong{l.idleTime + l.roundTrip, l.newPing(flowPosition{l.writtenCount, l.now}).Payload})
+		}
+	}
+	return l.now - startTime
+}
+
+func TestPausesAndSmallPushesKeepTheWindowOfAFastLongPath(t *testing.T) {
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+		for _, byteCount := range []int64{200_000, 1_900_000} {
+			link := newProxiedLink(12_500_000, roundTrip)
+			link.pushAfterPause(byteCount) // TCP's slow start takes longer
+			require.LessOrEqual(t, link.pushAfterPause(byteCount), roundTrip+100*time.Millisecond)
+			for _, pushBytes := range []int64{byteCount, 40_000, 100, 40_000, byteCount} {
+				require.Zero(t, link.pushAfterPause(pushBytes), "%d bytes with a round trip of %v", pushBytes, roundTrip)
+			}
+		}
+	}
+}
+
+func TestWindowGrowsAheadOfAGrowingResult(t *testing.T) {
+	link := newProxiedLink(12_500_000, 600*time.Millisecond)
+	for byteCount := int64(90_000); byteCount < 2<<20; byteCount += byteCount / 2 {
+		require.Zero(t, link.pushAfterPause(byteCount), "%d bytes", byteCount)
+	}
+}
+
+func TestSmallPushesDoNotOpenTheWindowOfASlowLink(t *testing.T) {
+	link := newProxiedLink(125_000, time.Millisecond)
+	for range 1000 {
+		link.pushAfterPause(100)
+		require.Less(t, link.windowBytes, int64(2*maxBatchBytes))
+	}
+}
+
+func TestWindowShrinksWithItsLinkAlthoughItIsNotFull(t *testing.T) {
+	link := newProxiedLink(12_500_000, 100*time.Millisecond)
+	link.pushAfterPause(8 << 20)
+	link.bytesPerSecond = 125_000
+	require.Zero(t, link.pushAfterPause(200_000))
+	link.pushAfterPause(0)
+	require.Less(t, link.windowBytes, int64(2*maxBatchBytes))
 }
