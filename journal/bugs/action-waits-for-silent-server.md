@@ -21,6 +21,7 @@ The call is thus repeated at most 30 s after a pause. That costs one handshake p
 | Polling `/healthz` | A browser has six HTTP/1.1 connections to a host, so six long actions would make a healthy server look silent |
 | Heartbeats in the action's response | React Native's `fetch` and buffering proxies hide them |
 
-Behind a load balancer, an action may run on another server than the socket's. The proxy's timeout ends that wait.
+Behind a load balancer, an action may run on another server than the socket's. A dial then says nothing about the action's server, and the proxy's timeout ends that wait.
+A dial that reaches a paused server is hedged, so it ends no action. A silence of the socket's server does end the actions that run on others.
 
 **Tests.** `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, `TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails`, and their counterparts in `actions.test.ts`.

@@ -9,4 +9,6 @@
   that is too large, or the `NotReadableError` that Chromium gives for a value whose file is gone. The texts are from public bug reports; no device was used. Any other error still blocks the queue.
   If such a record becomes readable, it runs once, after later mutations.
 - **Also rejected:** Writing a probe above 2 MiB, and comparing its error with the record's. Android's storage holds 6 MB, so the probe often would not fit.
-- **Tests:** `storage.test.ts`. Its mock storage now has Android's message.
+- **Still open:** Any other error that never ends. Passing the record would neither lose nor repeat it, but if the error does end, the record runs after later mutations and may overwrite them.
+  Until then, both cases give the same answers to every call of the storage, so successful reads of other keys prove nothing, and neither does a count of failures or of restarts.
+- **Tests:** `storage.test.ts`. Its mock storage now has Android's message. An expected failure there shows what is open.

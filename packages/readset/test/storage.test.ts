@@ -466,6 +466,22 @@ for (const [error, expected] of [
   });
 }
 
+test("known issue, expected to fail: a record whose read always fails with an unknown error blocks the queue", async (t) => {
+  const { storage, startClient } = await startUsedDevice(t);
+  const [recordKey, text] = [...storage.items].find(([, value]) => value.includes("m:a"))!;
+  t.mock.method(storage, "getItem", (key: string) =>
+    key === recordKey ? Promise.reject(new Error("input/output error")) : Promise.resolve(storage.items.get(key)),
+  );
+  const { client, connect } = await startClient();
+  const { unreadLines } = await connect();
+  let isRejected = false;
+  client.mutate("m:b").catch(() => (isRejected = true));
+  await waitUntil(() => isRejected || unreadLines.length > 0);
+  assert.ok(client.getConnectionState().storageError!.message.includes(recordKey));
+  assert.equal(storage.items.get(recordKey), text);
+  assert.throws(() => assert.equal(unreadLines[0]?.["function"], "m:b"));
+});
+
 test("format version 1 is restored, and a damaged record is reported and kept", async (t) => {
   const storage = new MemoryStorage();
   const queue = "readset/1/anonymous/10d8eb394493/5d3c1f0e-8a47-4b7e-9d55-0c6f1f6b2a10";
