@@ -121,6 +121,43 @@ func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {
 	}
 }
 
+func TestVoterThatMissedACorrectionLeavesTheGuardIntact(t *testing.T) {
+	const step = 45 * time.Second
+	for voterIndex := range 3 {
+		t.Run(fmt.Sprint(voterIndex), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				// stopNode returns a function that starts the node on the same boot of its machine, with its clock ahead by step.
+				stopNode := func(nodeIndex int) func() {
+					measured, stopTime := c.nodes[nodeIndex].node.GetMeasuredTime(), c.host.Now()
+					c.nodes[nodeIndex].Kill()
+					return func() {
+						c.measuredTime = measured
+						c.measuredTime.Time += kv.Timestamp((c.host.Now() - stopTime).Microseconds())
+						c.restartNode(nodeIndex, false)
+						c.setClockOffsets(step)
+						c.sleep(10 * time.Second)
+					}
+				}
+				c.sleep(time.Second)
+				c.setClockOffsets(step)
+				c.sleep(5 * time.Second)
+				startVoter := stopNode(voterIndex)
+				c.setClockOffsets(0)
+				c.sleep(step + 5*time.Second)
+				require.NoError(t, c.client.GuardClock(timeout))
+				c.setClockOffsets(step)
+				c.sleep(time.Second)
+				startVoter()
+				require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+				for _, distance := range []int{1, 2} { // so that the voter takes part in an election, and may lead
+					stopNode((voterIndex + distance) % 3)()
+					require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+				}
+			})
+		})
+	}
+}
+
 func TestKnownIssueTimeStandsStillAfterACorrectedStep(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.sleep(time.Second)
@@ -162,7 +199,8 @@ func TestStepDuringAMeasuredStopOfAllVotersIsNotFollowed(t *testing.T) {
 		measured, stopTime := c.nodes[0].node.GetMeasuredTime(), c.host.Now()
 		images := c.stopAllNodes()
 		c.sleep(stopDuration)
-		c.measuredTime = measured + kv.Timestamp((c.host.Now() - stopTime).Microseconds())
+		c.measuredTime = measured
+		c.measuredTime.Time += kv.Timestamp((c.host.Now() - stopTime).Microseconds())
 		for nodeIndex, image := range images {
 			c.startNode(nodeIndex, image)
 		}

@@ -27,6 +27,7 @@ import (
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/testing/simulation/machine"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
@@ -56,7 +57,7 @@ type testCluster struct {
 	// maxClusterVersion is storage.Config.MaxClusterVersion for the nodes that start next.
 	maxClusterVersion clusterversion.Version
 	// measuredTime is storage.Config.MeasuredTime for the nodes that start next.
-	measuredTime kv.Timestamp
+	measuredTime peer.Measurement
 }
 
 // testNode is one run of a storage node.

@@ -8,7 +8,6 @@ import (
 	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/clusterversion"
-	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/engine"
@@ -58,8 +57,8 @@ type Config struct {
 	Connections Connections
 	// MaxClusterVersion keeps the cluster version from rising above it; 0 selects clusterversion.Latest.
 	MaxClusterVersion clusterversion.Version
-	// MeasuredTime, unless 0, continues Node.GetMeasuredTime of an earlier process, by a clock that has outlasted it.
-	MeasuredTime kv.Timestamp
+	// MeasuredTime, unless zero, continues Node.GetMeasuredTime of an earlier process, by a clock that has outlasted it.
+	MeasuredTime peer.Measurement
 	// CheckAddress fails if Address leads to a store other than storeID. It may block, or be nil.
 	CheckAddress func(storeID uint64) error
 	// OnFailure is called once, on a task of its own, if the node stops by itself.

@@ -69,8 +69,8 @@ func Start(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	if config.MeasuredTime != 0 {
-		config.MeasuredTime += kv.Timestamp((h.Now() - startTime).Microseconds())
+	if config.MeasuredTime.Time != 0 {
+		config.MeasuredTime.Time += kv.Timestamp((h.Now() - startTime).Microseconds())
 	}
 	n.connectComponents(config.MeasuredTime)
 	n.regions.Load(records)
@@ -122,7 +122,7 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 }
 
 // connectComponents takes Config.MeasuredTime as of now.
-func (n *Node) connectComponents(initialTime kv.Timestamp) {
+func (n *Node) connectComponents(initialTime peer.Measurement) {
 	config, h, tuning := n.config, n.config.Host, n.config.Tuning.WithDefaults()
 	metrics := newMetrics(config.Registerer)
 	n.outbox = newOutbox(config, n.info.Load)
@@ -167,8 +167,8 @@ func (n *Node) connectComponents(initialTime kv.Timestamp) {
 	metrics.registerGauges(config.Registerer, &n.Environment, n.regions.ListReplicas)
 }
 
-// GetMeasuredTime returns this node's value for oracle.Settings.MeasuredTime.
-func (n *Node) GetMeasuredTime() kv.Timestamp { return n.Peers.GetMeasuredTime(n.Host.Now()) }
+// GetMeasuredTime returns this node's measurement of the time.
+func (n *Node) GetMeasuredTime() peer.Measurement { return n.Peers.GetMeasuredTime(n.Host.Now()) }
 
 func (n *Node) flush() {
 	n.WAL.Flush()

@@ -7,6 +7,14 @@
 - **Cost:** If clocks were behind for so long that a guarded cluster has lost over 10 s, their correction now needs a confirmation. It looks the same as a wrong step after a right correction.
 - **Tests:** `TestCorrectedStepLeavesTheGuardIntact`, `TestStampIsCurrentOnlyInASeriesWithoutGapOrLag`, `TestClockFileMeasuresAStopWithinOneBoot`.
 
+## A voter that was down during the correction
+
+- **Found:** An independent test of that fix. A voter was killed during the first step, and returned during the second. Its file was still 40 s ahead, and the oracle took that for a measured outage.
+- **Fix:** A measurement carries the timestamp of its last current stamp, also in messages and in the file. The oracle ignores one for which that is over 2 s older than another voter's.
+- **Rejected:** Ignoring peers while the leader has a measurement of its own. The returning voter may become the leader, and a leader whose virtual machine was paused has not measured that outage.
+- **Cost:** A node overwrites its clock file every second or two, without a sync.
+- **Test:** `TestVoterThatMissedACorrectionLeavesTheGuardIntact`.
+
 ## Open: the time stands still after the first step
 
 Without a lifetime, timestamps wait until the corrected clocks have caught up. The same test found that no rate limit refills meanwhile, and a delay of a job does not end either. Two designs were weighed, and neither was built:

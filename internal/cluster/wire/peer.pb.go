@@ -42,7 +42,8 @@ type PeerBatch struct {
 	SnapshotAcks      []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	NeedsHeartbeats   bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
 	WallClockMicros   uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
-	MeasuredTime      uint64                 `protobuf:"varint,50,opt,name=measured_time,json=measuredTime,proto3" json:"measured_time,omitempty"` // a timestamp that the sender has heard of, plus its monotonic time since, or 0
+	MeasuredTime      uint64                 `protobuf:"varint,50,opt,name=measured_time,json=measuredTime,proto3" json:"measured_time,omitempty"`    // a timestamp that the sender has heard of, plus its monotonic time since, or 0
+	MeasuredSince     uint64                 `protobuf:"varint,51,opt,name=measured_since,json=measuredSince,proto3" json:"measured_since,omitempty"` // the last timestamp that the sender knew to be current when it heard of it, or 0
 	// The sender's monotonic time; the recipient's in the last batch that the sender handled, plus the time since; and the
 	// sender's typical round trip to its peers.
 	SendMicros uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
@@ -199,6 +200,13 @@ func (x *PeerBatch) GetWallClockMicros() uint64 {
 func (x *PeerBatch) GetMeasuredTime() uint64 {
 	if x != nil {
 		return x.MeasuredTime
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetMeasuredSince() uint64 {
+	if x != nil {
+		return x.MeasuredSince
 	}
 	return 0
 }
@@ -1063,7 +1071,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xfc\b\n" +
+	"data.proto\"\xa3\t\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -1083,7 +1091,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\x12)\n" +
 	"\x10needs_heartbeats\x18\v \x01(\bR\x0fneedsHeartbeats\x12*\n" +
 	"\x11wall_clock_micros\x18\f \x01(\x04R\x0fwallClockMicros\x12#\n" +
-	"\rmeasured_time\x182 \x01(\x04R\fmeasuredTime\x12\x1f\n" +
+	"\rmeasured_time\x182 \x01(\x04R\fmeasuredTime\x12%\n" +
+	"\x0emeasured_since\x183 \x01(\x04R\rmeasuredSince\x12\x1f\n" +
 	"\vsend_micros\x18\r \x01(\x04R\n" +
 	"sendMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x0e \x01(\x04R\n" +

@@ -38,6 +38,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
 	r.MeasuredTime = m.MeasuredTime
+	r.MeasuredSince = m.MeasuredSince
 	r.SendMicros = m.SendMicros
 	r.EchoMicros = m.EchoMicros
 	r.LagMicros = m.LagMicros
@@ -387,6 +388,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeasuredSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredSince))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.MeasuredTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredTime))
@@ -1490,6 +1498,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.MeasuredTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredTime))
 	}
+	if m.MeasuredSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2524,6 +2535,25 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeasuredTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredSince", wireType)
+			}
+			m.MeasuredSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,18 +1,21 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage/peer"
 )
 
 const (
 	clockFileName = "measured-time"
-	// clockFileFormat has the id of a boot, and the measured time at its start. The line feed shows that the file is complete.
-	clockFileFormat = "%s %d\n"
-	// maxClockFileError is how far the measured time may differ from that of the file before the file is written again.
+	// clockFileFormat has the id of a boot, the measured time at its start, and Measurement.Since. Its length is fixed, so the
+	// file is overwritten without a truncation, after which a crash would leave it empty.
+	clockFileFormat = "%s %020d %020d\n"
+	// maxClockFileError is how far a measurement may differ from that of the file before the file is written again.
 	maxClockFileError = time.Second
 )
 
@@ -22,40 +25,49 @@ type bootTime struct {
 	uptime time.Duration
 }
 
-// clockFile carries oracle.Settings.MeasuredTime to the next process on the same boot of the machine. So the oracle can tell a stop
+// clockFile carries a peer.Measurement to the next process on the same boot of the machine. So the oracle can tell a stop
 // of all its voters from a step of their clocks. The file is not synced, since a reboot voids it anyway.
 type clockFile struct {
 	path      string
 	readClock func() bootTime
-	savedBase kv.Timestamp // the measured time at the boot, or 0
+	saved     peer.Measurement // with the Time of the boot
 }
 
-// loadTime returns the measured time now, or 0 unless the file is from this boot.
-func (f *clockFile) loadTime() kv.Timestamp {
+// loadTime returns the measurement now, or the zero value unless the file is from this boot.
+func (f *clockFile) loadTime() peer.Measurement {
 	text, err := os.ReadFile(f.path)
 	var bootID string
-	var base kv.Timestamp
+	var base, since kv.Timestamp
 	if err == nil {
-		_, err = fmt.Sscanf(string(text), clockFileFormat, &bootID, &base)
+		_, err = fmt.Sscanf(string(text), clockFileFormat, &bootID, &base, &since)
 	}
 	now := f.readClock()
-	if err != nil || string(text) != fmt.Sprintf(clockFileFormat, now.bootID, base) {
-		return 0
+	if err != nil || string(text) != fmt.Sprintf(clockFileFormat, now.bootID, base, since) {
+		return peer.Measurement{}
 	}
-	f.savedBase = base
-	return base + kv.Timestamp(now.uptime.Microseconds())
+	f.saved = peer.Measurement{Time: base, Since: since}
+	return peer.Measurement{Time: base + kv.Timestamp(now.uptime.Microseconds()), Since: since}
 }
 
-// saveTime takes the measured time now, or 0 if there is none.
-func (f *clockFile) saveTime(measured kv.Timestamp) error {
+// saveTime takes the measurement now, or the zero value if there is none.
+func (f *clockFile) saveTime(measured peer.Measurement) error {
 	now := f.readClock()
-	base := kv.SubtractDuration(measured, now.uptime)
-	if now.bootID == "" || measured == 0 || kv.SubtractDuration(max(base, f.savedBase), maxClockFileError) <= min(base, f.savedBase) {
+	base := kv.SubtractDuration(measured.Time, now.uptime)
+	if now.bootID == "" || measured.Time == 0 || isWithinFileError(base, f.saved.Time) && isWithinFileError(measured.Since, f.saved.Since) {
 		return nil
 	}
-	if err := os.WriteFile(f.path, fmt.Appendf(nil, clockFileFormat, now.bootID, base), 0o600); err != nil {
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return err
 	}
-	f.savedBase = base
+	_, err = fmt.Fprintf(file, clockFileFormat, now.bootID, base, measured.Since)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	f.saved = peer.Measurement{Time: base, Since: measured.Since}
 	return nil
+}
+
+func isWithinFileError(first, second kv.Timestamp) bool {
+	return kv.SubtractDuration(max(first, second), maxClockFileError) <= min(first, second)
 }

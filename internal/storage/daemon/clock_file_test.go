@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage/peer"
 )
 
 func TestClockFileMeasuresAStopWithinOneBoot(t *testing.T) {
@@ -16,16 +17,19 @@ func TestClockFileMeasuresAStopWithinOneBoot(t *testing.T) {
 	path, now := filepath.Join(t.TempDir(), clockFileName), bootTime{"first", time.Hour}
 	openFile := func() *clockFile { return &clockFile{path: path, readClock: func() bootTime { return now }} }
 	file := openFile()
-	require.NoError(t, file.saveTime(0))
+	require.NoError(t, file.saveTime(peer.Measurement{}))
 	require.Zero(t, openFile().loadTime())
-	require.NoError(t, file.saveTime(measured))
+	require.NoError(t, file.saveTime(peer.Measurement{Time: measured}))
 	now.uptime += time.Minute
-	require.Equal(t, measured+60*second, openFile().loadTime())
-	require.NoError(t, file.saveTime(measured+100*second))
-	require.Equal(t, measured+100*second, openFile().loadTime(), "after a confirmed step")
-	require.NoError(t, file.saveTime(measured+80*second))
-	require.NoError(t, file.saveTime(0))
-	require.Equal(t, measured+80*second, openFile().loadTime(), "after timestamps have stood still")
+	require.Equal(t, measured+60*second, openFile().loadTime().Time)
+	require.NoError(t, file.saveTime(peer.Measurement{Time: measured + 100*second}))
+	require.Equal(t, measured+100*second, openFile().loadTime().Time, "after a confirmed step")
+	require.NoError(t, file.saveTime(peer.Measurement{Time: measured + 80*second}))
+	require.NoError(t, file.saveTime(peer.Measurement{}))
+	require.Equal(t, measured+80*second, openFile().loadTime().Time, "after timestamps have stood still")
+	recent := peer.Measurement{Time: measured + 80*second, Since: measured + 80*second}
+	require.NoError(t, file.saveTime(recent))
+	require.Equal(t, recent, openFile().loadTime(), "after a current stamp")
 
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)

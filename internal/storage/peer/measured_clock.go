@@ -10,25 +10,49 @@ import (
 // maxStampGap exceeds the interval at which an idle store hears of the oracle.
 const maxStampGap = 2 * time.Second
 
-// measuredClock advances a timestamp with the monotonic clock, which no step of the time of day affects. So a store that outlasts an
-// outage can tell the next oracle how long that was. Its zero value has no timestamp.
+// Measurement is a timestamp that a store has advanced with its monotonic clock, which no step of the time of day affects. So a store
+// that outlasts an outage can tell the next oracle how long that was.
+type Measurement struct {
+	Time uint64 // 0 if the store has heard of no timestamp
+	// Since is the timestamp of the store's last current stamp, or 0. Time misses all corrections of the clocks after it.
+	Since uint64
+}
+
+// SelectMeasuredTime returns oracle.Settings.MeasuredTime from the measurements of the voters. It ignores a voter that has missed stamps
+// which were current for another one: timestamps may have fallen behind its measurement meanwhile.
+func SelectMeasuredTime(measurements []Measurement) (measuredTime uint64) {
+	var latestSince uint64
+	for _, measurement := range measurements {
+		latestSince = max(latestSince, measurement.Since)
+	}
+	for _, measurement := range measurements {
+		if latestSince-measurement.Since <= uint64(maxStampGap.Microseconds()) {
+			measuredTime = max(measuredTime, measurement.Time)
+		}
+	}
+	return measuredTime
+}
+
+// measuredClock holds a Measurement. Its zero value has no timestamp.
 type measuredClock struct {
-	offset     atomic.Uint64 // the timestamp minus host.Host.Now
+	offset     atomic.Uint64 // Measurement.Time minus host.Host.Now
+	since      atomic.Uint64 // written after offset and read before it, so that no old offset appears to be recent
 	updateTime atomic.Int64  // the host.Host.Now of the last call of set
 }
 
-// set takes a timestamp of 0 for none.
-func (c *measuredClock) set(timestamp uint64, now time.Duration) {
-	c.offset.Store(timestamp - min(timestamp, uint64(now.Microseconds())))
+func (c *measuredClock) set(measurement Measurement, now time.Duration) {
+	c.offset.Store(measurement.Time - min(measurement.Time, uint64(now.Microseconds())))
+	c.since.Store(measurement.Since)
 	c.updateTime.Store(int64(now))
 }
 
-func (c *measuredClock) read(now time.Duration) uint64 {
+func (c *measuredClock) read(now time.Duration) Measurement {
+	since := c.since.Load()
 	offset := c.offset.Load()
 	if offset == 0 {
-		return 0
+		return Measurement{}
 	}
-	return offset + uint64(now.Microseconds())
+	return Measurement{Time: offset + uint64(now.Microseconds()), Since: since}
 }
 
 // stampSeries follows the arrival of stamps that agree with the time of day, or are ahead of it.
@@ -58,21 +82,23 @@ func (t *Table) observeTimestamp() {
 	}
 	now, stamp := t.config.Host.Now(), t.config.GetStamp()
 	if t.stamps.addStamp(stamp, now) {
-		t.measured.set(stamp.Timestamp, now)
+		t.measured.set(Measurement{Time: stamp.Timestamp, Since: stamp.Timestamp}, now)
 		t.currentStampTime.Store(int64(now))
 	} else {
-		t.measured.set(max(t.GetMeasuredTime(now), stamp.GetTimestamp()), now)
+		measurement := t.GetMeasuredTime(now)
+		measurement.Time = max(measurement.Time, stamp.GetTimestamp())
+		t.measured.set(measurement, now)
 	}
 }
 
-// GetMeasuredTime returns the local store's value for oracle.Settings.MeasuredTime.
-func (t *Table) GetMeasuredTime(now time.Duration) uint64 { return t.measured.read(now) }
+// GetMeasuredTime returns the local store's measurement.
+func (t *Table) GetMeasuredTime(now time.Duration) Measurement { return t.measured.read(now) }
 
-// GetPeerMeasuredTime returns the value of p for oracle.Settings.MeasuredTime, as of its last batch and the time since. It returns 0 if
+// GetPeerMeasuredTime returns the measurement of p, as of its last batch and the time since. It returns the zero value if
 // the local store has had a current stamp since that batch.
-func (t *Table) GetPeerMeasuredTime(p *Peer, now time.Duration) uint64 {
+func (t *Table) GetPeerMeasuredTime(p *Peer, now time.Duration) Measurement {
 	if p.measured.updateTime.Load() < t.currentStampTime.Load() {
-		return 0
+		return Measurement{}
 	}
 	return p.measured.read(now)
 }

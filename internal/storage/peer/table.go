@@ -43,7 +43,7 @@ type Config struct {
 	// GetStamp returns the newest stamp that the oracle has reported to this store, or nil. It may be nil.
 	GetStamp func() *wire.FencedStamp
 	// MeasuredTime is the first result of Table.GetMeasuredTime.
-	MeasuredTime uint64
+	MeasuredTime Measurement
 	// FragmentBytes is 0 for DefaultFragmentBytes.
 	FragmentBytes int
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
@@ -92,7 +92,7 @@ func NewTable(config Config, info *wire.ClusterInfo) *Table {
 			t.getPeer(store.Id).usedUntilTick = retentionTicks
 		}
 	}
-	if config.MeasuredTime != 0 {
+	if config.MeasuredTime.Time != 0 {
 		t.measured.set(config.MeasuredTime, config.Host.Now())
 	}
 	t.isClusterCopy.Store(config.CopyState.IsClusterCopy)
@@ -224,7 +224,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		return nil, false, nil
 	}
 	now := t.config.Host.Now()
-	p.measured.set(batch.MeasuredTime, now)
+	p.measured.set(Measurement{Time: batch.MeasuredTime, Since: batch.MeasuredSince}, now)
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
 		if p.isBacklogged = p.roundTrips.observe(batch, now, t.detector.lag); batch.IsHearing && !p.isBacklogged {
 			p.unheardTicks.Store(0)
@@ -381,13 +381,14 @@ func (t *Table) Flush() {
 		return
 	}
 	now, wallClock := t.config.Host.Now(), uint64(max(0, t.config.Host.WallClock().UnixMicro()))
+	measurement := t.GetMeasuredTime(now)
 	for _, p := range t.pending {
 		for _, batch := range p.outbox {
 			batch.FollowedRegionIds, p.followedRegionIDs = p.followedRegionIDs, nil
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
 			batch.IsOutdated, batch.IsRecovering = t.outdatedError != nil, t.IsRecovering()
 			t.writeTimes(p, batch, now)
-			batch.MeasuredTime = t.GetMeasuredTime(now)
+			batch.MeasuredTime, batch.MeasuredSince = measurement.Time, measurement.Since
 			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
 				batch.MovedStores = t.listMovedStores()
 			}

@@ -123,13 +123,13 @@ func (l *Leader) getQuorumClock(voters []*peer.Peer) kv.Timestamp {
 // getMeasuredTime returns oracle.Settings.MeasuredTime. One voter suffices, since timestamps also stay below the quorum's clock.
 func (l *Leader) getMeasuredTime(voters []*peer.Peer) kv.Timestamp {
 	now := l.Host.Now()
-	measured := l.Peers.GetMeasuredTime(now)
+	measurements := append(make([]peer.Measurement, 0, len(voters)+1), l.Peers.GetMeasuredTime(now))
 	for _, voter := range voters {
 		if voter != nil {
-			measured = max(measured, l.Peers.GetPeerMeasuredTime(voter, now))
+			measurements = append(measurements, l.Peers.GetPeerMeasuredTime(voter, now))
 		}
 	}
-	return measured
+	return peer.SelectMeasuredTime(measurements)
 }
 
 // ReceiveRequest proposes a change. Update must come before its answer leaves.
