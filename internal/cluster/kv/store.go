@@ -17,6 +17,9 @@ type Store interface {
 	GetFreshStamp(timeout time.Duration) (Stamp, error)
 	// GetNewestStamp returns the newest stamp that this process has seen, without blocking.
 	GetNewestStamp() Stamp
+	// EstimateTime returns recent timestamps plus the monotonic time since they arrived, or 0 if the store has no estimate. It does not
+	// block. While timestamps stand still, it is ahead of them.
+	EstimateTime() Timestamp
 	// GetUnconfirmedTime returns the storage nodes' time of day if the last fresh stamp was far behind it. Either may be the right time,
 	// so whether an instant between them has passed is unknown. Otherwise it returns 0, or the time at which the last such lag ended,
 	// which concerns only the runs from before then. It does not block.

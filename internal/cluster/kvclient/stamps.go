@@ -20,6 +20,7 @@ type stampSource struct {
 	oracle      *oracleclient.Client
 	clock       oracleclient.Clock
 	newestStamp atomic.Pointer[kv.Stamp]
+	estimate    timeEstimate
 }
 
 func newStampSource(d *dispatcher) *stampSource {
@@ -54,6 +55,9 @@ func (s *stampSource) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 // GetNewestStamp implements kv.Store.
 func (s *stampSource) GetNewestStamp() kv.Stamp { return *s.newestStamp.Load() }
 
+// EstimateTime implements kv.Store.
+func (s *stampSource) EstimateTime() kv.Timestamp { return s.estimate.getTime(s.host.Now()) }
+
 // GetUnconfirmedTime implements kv.Store.
 func (s *stampSource) GetUnconfirmedTime() kv.Timestamp { return s.clock.GetUnconfirmedTime() }
 
@@ -64,6 +68,7 @@ func (s *stampSource) GetSkippedTo() kv.Timestamp { return s.clock.GetSkippedTo(
 func (s *stampSource) observeStamp(stamp kv.Stamp) {
 	if stamp.Timestamp > s.newestStamp.Load().Timestamp {
 		s.newestStamp.Store(new(stamp))
+		s.estimate.addTimestamp(stamp.Timestamp, s.host.Now())
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/servertest"
@@ -46,23 +47,54 @@ const dueTimeModule = `
 	const handler = (ctx, { isDelay, millis }) => ctx.scheduler[isDelay ? "runAfter" : "runAt"](millis, "typescript:job");
 	export const job = mutation(() => null), fromMutation = mutation({ args, handler }), fromAction = action({ args, handler });`
 
-func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
-	t.Parallel()
+func startDueTimeServer(t *testing.T, store kv.Store, serverTime time.Time) *fixture {
 	app := readset.NewApp()
 	app.Version = "1"
 	readset.Mutation(app, "go:job", func(*readset.MutationContext, struct{}) (any, error) { return true, nil })
 	readset.Mutation(app, "go:fromMutation", func(ctx *readset.MutationContext, a dueTimeArguments) (string, error) { return a.scheduleJob(ctx) })
 	readset.Action(app, "go:fromAction", func(ctx *readset.ActionContext, a dueTimeArguments) (string, error) { return a.scheduleJob(ctx) })
+	config := servertest.NewConfig()
+	config.Store, config.Host, config.RunsJobsOnDemand = store, fixedClockHost{host.NewSystem(), serverTime}, true
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	f := startServer(t, config)
+	require.NoError(t, f.deployModule("typescript", dueTimeModule))
+	return f
+}
+
+// pausedStore has issued no stamp for a while before estimatedTime.
+type pausedStore struct {
+	kv.Store
+	estimatedTime time.Time
+}
+
+func (s pausedStore) EstimateTime() kv.Timestamp { return kv.Timestamp(s.estimatedTime.UnixMicro()) }
+
+func TestOldSnapshotOnASlowServerMakesNoJobEarly(t *testing.T) {
+	t.Parallel()
+	for _, serverLag := range []time.Duration{3 * time.Second, time.Hour} {
+		now := time.Now().Truncate(time.Millisecond)
+		f := startDueTimeServer(t, pausedStore{kvtest.NewStore(fixedClockHost{host.NewSystem(), now.Add(-5 * time.Second)}), now}, now.Add(-serverLag))
+		arguments := dueTimeArguments{IsDelay: true, Millis: 60_000}
+		for _, module := range []string{"go", "typescript"} {
+			result, err := f.admin.Mutate(t.Context(), module+":fromMutation", arguments)
+			require.NoError(t, err)
+			require.Equal(t, time.Minute, parseDueTime(t, result.Value).Sub(now))
+			actionValue, err := f.admin.RunAction(t.Context(), module+":fromAction", arguments)
+			require.NoError(t, err)
+			require.Equal(t, time.Minute, parseDueTime(t, actionValue).Sub(now))
+		}
+	}
+}
+
+func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
+	t.Parallel()
 	// immediateDelay is that of a job which is due at once. It has the error of a clock that is nearly right.
 	for clockError, immediateDelay := range map[time.Duration]time.Duration{-time.Hour: 0, -time.Millisecond: -time.Millisecond, 0: 0, time.Hour: 0} {
-		now, config := time.Now().Truncate(time.Millisecond), servertest.NewConfig()
-		config.Store = kvtest.NewStore(fixedClockHost{host.NewSystem(), now})
-		config.Host, config.RunsJobsOnDemand = fixedClockHost{host.NewSystem(), now.Add(clockError)}, true
-		var err error
-		config.GoApp, err = app.Build()
-		require.NoError(t, err)
-		f := startServer(t, config)
-		require.NoError(t, f.deployModule("typescript", dueTimeModule))
+		now := time.Now().Truncate(time.Millisecond)
+		store := kvtest.NewStore(fixedClockHost{host.NewSystem(), now})
+		f := startDueTimeServer(t, store, now.Add(clockError))
 		for arguments, expectedDelay := range map[dueTimeArguments]time.Duration{
 			{IsDelay: true, Millis: 60_000}: time.Minute + max(0, clockError), {IsDelay: true}: immediateDelay,
 			{Millis: now.UnixMilli() + 60_000}: time.Minute, {Millis: now.UnixMilli() - 60_000}: immediateDelay,
@@ -73,7 +105,7 @@ func TestWrongServerClockMakesNoJobEarlyAndMovesNoInstant(t *testing.T) {
 				actionValue, err := f.admin.RunAction(t.Context(), module+":fromAction", arguments)
 				require.NoError(t, err)
 				// Each stamp advances the database's time by a microsecond.
-				tolerance := time.UnixMicro(int64(config.Store.GetNewestStamp().Timestamp)).Sub(now)
+				tolerance := time.UnixMicro(int64(store.GetNewestStamp().Timestamp)).Sub(now)
 				for kind, value := range map[string][]byte{"mutation": result.Value, "action": actionValue} {
 					description := fmt.Sprintf("%s %s, clock error %v, %+v", module, kind, clockError, arguments)
 					require.WithinRange(t, parseDueTime(t, value), now.Add(expectedDelay), now.Add(expectedDelay+tolerance), description)

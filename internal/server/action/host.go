@@ -226,7 +226,7 @@ func (h *runHost) Cancel(jobID string) (hasExisted bool, _ error) {
 // prepareJobChange returns a function that tries to commit what change writes, at most once in all its calls, and returns the
 // result of the run of change that has committed.
 func prepareJobChange[Result any](h *runHost, change func(*table.Session, function.Program) (Result, error)) (commit func() (Result, error)) {
-	call := function.Call{WallClock: h.GetTime()}
+	call := function.Call{WallClock: h.GetTime(), EstimatedTime: h.Store.EstimateTime()}
 	rand.Read(call.Seed[:])
 	transaction := mutation.NewCall(h.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (result Result, _ []kv.Pair, _ error) {
 		program, err := h.Catalog.GetProgram(at)

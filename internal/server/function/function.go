@@ -54,6 +54,7 @@ type Call struct {
 	// WallClock and Seed are the clock and the source of random numbers of a mutation.
 	WallClock     time.Time
 	Seed          [32]byte
+	EstimatedTime kv.Timestamp  // kv.Store.EstimateTime as of WallClock
 	ClaimObserver ClaimObserver // may be nil
 	// Recorder, if not nil, receives the trace of a query. Snapshot is then the snapshot whose spans it counts.
 	Recorder      *patch.Recorder

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/jobstore"
 )
 
 // slowClockHost has a wall clock that is behind that of the runners by lag.
@@ -38,4 +40,29 @@ func TestJobRunsOnceTheDatabaseHasReachedItsDueTime(t *testing.T) {
 			require.True(f, isPast.Load())
 		})
 	}
+}
+
+// estimatingStore has the time of its host as its estimate.
+type estimatingStore struct {
+	kv.Store
+	host host.Host
+}
+
+func (s estimatingStore) EstimateTime() kv.Timestamp {
+	return kv.Timestamp(s.host.WallClock().UnixMicro())
+}
+
+func TestSlowServerClockMakesNoJobLate(t *testing.T) {
+	const serverLag = 2 * time.Minute
+	runFixture(t, func(f *fixture) {
+		storageHost := slowClockHost{host.NewSystem(), -serverLag}
+		f.store = kvtest.NewStore(storageHost)
+		id := jobstore.NewID(storageHost.WallClock().Add(time.Second), uuid.New())
+		f.store.Write(jobstore.ListWrites(nil, &jobstore.Job{ID: id, State: jobstore.Pending, Function: "insert", Arguments: []byte(`"a"`)})[0])
+		f.startRunner(estimatingStore{f.store, storageHost})
+		time.Sleep(990 * time.Millisecond)
+		require.Zero(f, f.countRows("a"))
+		time.Sleep(20 * time.Millisecond)
+		require.Equal(f, 1, f.countRows("a"))
+	})
 }

@@ -83,7 +83,7 @@ func (c *computation) runFunction(name string, callee function.Function, call *f
 			c.blocker, call.RunTimeObserver = watcher, watcher
 		}
 		call.Coroutine = &w.Coroutine
-		call.WallClock = c.GetTime()
+		call.WallClock, call.EstimatedTime = c.GetTime(), c.Store.EstimateTime()
 		c.snapshot = snapshot
 		snapshot.SetBlocker(c)
 		defer snapshot.SetBlocker(nil)

@@ -203,7 +203,10 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 // runResolved is operation.runBody after resolveFunction.
 func (i *invocation) runResolved(snapshot function.Snapshot, at kv.Stamp, worker *batch.Worker) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
-	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed, Coroutine: &worker.Coroutine, RunTimeObserver: i.runTimeObserver}
+	call := function.Call{
+		Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), EstimatedTime: t.store.EstimateTime(),
+		Seed: i.seed, Coroutine: &worker.Coroutine, RunTimeObserver: i.runTimeObserver,
+	}
 	i.hasRun = true
 	outcome, err := i.runCallee(&call, at)
 	if err != nil {

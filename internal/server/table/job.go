@@ -43,9 +43,9 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 }
 
 // resolveDueTime converts dueTime to the database's time. If the server's clock differs from that, either may be wrong, so a delay
-// counts from the later one.
+// counts from the later one. The snapshot alone may be from before a pause.
 func (s *Session) resolveDueTime(dueTime function.DueTime) time.Time {
-	databaseTime, instant := time.UnixMicro(int64(s.call.Snapshot.GetClock().GetTime())), dueTime.Instant
+	databaseTime, instant := time.UnixMicro(int64(max(s.call.Snapshot.GetClock().GetTime(), s.call.EstimatedTime))), dueTime.Instant
 	now := s.call.WallClock
 	if now.Sub(databaseTime).Abs() > clockTolerance {
 		now = databaseTime

@@ -82,6 +82,9 @@ func (s *Store) GetClusterVersion() clusterversion.Version {
 // SetUnconfirmedTime replaces the default, which is 0.
 func (s *Store) SetUnconfirmedTime(timestamp kv.Timestamp) { s.unconfirmedTime.Store(timestamp) }
 
+// EstimateTime implements kv.Store. It has no estimate, since the clock of a test may stand still.
+func (s *Store) EstimateTime() kv.Timestamp { return 0 }
+
 // GetUnconfirmedTime implements kv.Store.
 func (s *Store) GetUnconfirmedTime() kv.Timestamp { return s.unconfirmedTime.Load() }
 
