@@ -12,6 +12,8 @@
 - **Found:** An independent test of that fix. A voter was killed during the first step, and returned during the second. Its file was still 40 s ahead, and the oracle took that for a measured outage.
 - **Fix:** A measurement carries the timestamp of its last current stamp, also in messages and in the file. The oracle ignores one for which that is over 2 s older than another voter's.
 - **Rejected:** Ignoring peers while the leader has a measurement of its own. The returning voter may become the leader, and a leader whose virtual machine was paused has not measured that outage.
+- **First encoding:** The whole timestamp added 10 bytes to every batch, and `TestTransactionOfManyPartsDelaysNoOtherTransaction` then measured 41.9 ms against its limit of 40 ms. A batch now has an age in seconds, which is usually 0 and omitted.
+  That latency has no margin, also without this fix: 12 seeds gave 36 to 41 ms. A `partWindow` of 2 gave 26 to 29 ms, but was not kept, since the 256 parts of the largest transaction would take 128 round trips between replicas instead of 86.
 - **Cost:** A node overwrites its clock file every second or two, without a sync.
 - **Test:** `TestVoterThatMissedACorrectionLeavesTheGuardIntact`.
 

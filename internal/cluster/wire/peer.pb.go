@@ -26,24 +26,24 @@ const (
 // Its header lets each store prove that its disk is
 // not older than what the other has heard from it.
 type PeerBatch struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	FromStoreId       uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
-	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	Boot              *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
-	Heard             *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
-	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
-	IsHearing         bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
-	IsShedding        bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
-	IsRecovering      bool                   `protobuf:"varint,40,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`                  // the sender is shedding only because its disk was slow earlier
-	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // always true; a batch without it is from a release before clusterversion.Initial, and is ignored
-	CanSplitPrepares  bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // always true; only a process of clusterversion.Initial reads it
-	RaftMessages      []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	SnapshotChunks    []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks      []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
-	NeedsHeartbeats   bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
-	WallClockMicros   uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
-	MeasuredTime      uint64                 `protobuf:"varint,50,opt,name=measured_time,json=measuredTime,proto3" json:"measured_time,omitempty"`    // a timestamp that the sender has heard of, plus its monotonic time since, or 0
-	MeasuredSince     uint64                 `protobuf:"varint,51,opt,name=measured_since,json=measuredSince,proto3" json:"measured_since,omitempty"` // the last timestamp that the sender knew to be current when it heard of it, or 0
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	FromStoreId        uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
+	ToStoreId          uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
+	Boot               *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
+	Heard              *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
+	RecipientBootId    uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
+	IsHearing          bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
+	IsShedding         bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
+	IsRecovering       bool                   `protobuf:"varint,40,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`                  // the sender is shedding only because its disk was slow earlier
+	HasJointConsensus  bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // always true; a batch without it is from a release before clusterversion.Initial, and is ignored
+	CanSplitPrepares   bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // always true; only a process of clusterversion.Initial reads it
+	RaftMessages       []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	SnapshotChunks     []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks       []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	NeedsHeartbeats    bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
+	WallClockMicros    uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
+	MeasuredTime       uint64                 `protobuf:"varint,50,opt,name=measured_time,json=measuredTime,proto3" json:"measured_time,omitempty"`                     // a timestamp that the sender has heard of, plus its monotonic time since, or 0
+	MeasuredAgeSeconds uint64                 `protobuf:"varint,51,opt,name=measured_age_seconds,json=measuredAgeSeconds,proto3" json:"measured_age_seconds,omitempty"` // measured_time less the timestamp of the sender's last current stamp, rounded down; usually 0
 	// The sender's monotonic time; the recipient's in the last batch that the sender handled, plus the time since; and the
 	// sender's typical round trip to its peers.
 	SendMicros uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
@@ -204,9 +204,9 @@ func (x *PeerBatch) GetMeasuredTime() uint64 {
 	return 0
 }
 
-func (x *PeerBatch) GetMeasuredSince() uint64 {
+func (x *PeerBatch) GetMeasuredAgeSeconds() uint64 {
 	if x != nil {
-		return x.MeasuredSince
+		return x.MeasuredAgeSeconds
 	}
 	return 0
 }
@@ -1071,7 +1071,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xa3\t\n" +
+	"data.proto\"\xae\t\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -1091,8 +1091,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\x12)\n" +
 	"\x10needs_heartbeats\x18\v \x01(\bR\x0fneedsHeartbeats\x12*\n" +
 	"\x11wall_clock_micros\x18\f \x01(\x04R\x0fwallClockMicros\x12#\n" +
-	"\rmeasured_time\x182 \x01(\x04R\fmeasuredTime\x12%\n" +
-	"\x0emeasured_since\x183 \x01(\x04R\rmeasuredSince\x12\x1f\n" +
+	"\rmeasured_time\x182 \x01(\x04R\fmeasuredTime\x120\n" +
+	"\x14measured_age_seconds\x183 \x01(\x04R\x12measuredAgeSeconds\x12\x1f\n" +
 	"\vsend_micros\x18\r \x01(\x04R\n" +
 	"sendMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x0e \x01(\x04R\n" +

@@ -38,7 +38,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
 	r.MeasuredTime = m.MeasuredTime
-	r.MeasuredSince = m.MeasuredSince
+	r.MeasuredAgeSeconds = m.MeasuredAgeSeconds
 	r.SendMicros = m.SendMicros
 	r.EchoMicros = m.EchoMicros
 	r.LagMicros = m.LagMicros
@@ -389,8 +389,8 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MeasuredSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredSince))
+	if m.MeasuredAgeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredAgeSeconds))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1498,8 +1498,8 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.MeasuredTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredTime))
 	}
-	if m.MeasuredSince != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredSince))
+	if m.MeasuredAgeSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredAgeSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2541,9 +2541,9 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredSince", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredAgeSeconds", wireType)
 			}
-			m.MeasuredSince = 0
+			m.MeasuredAgeSeconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2553,7 +2553,7 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MeasuredSince |= uint64(b&0x7F) << shift
+				m.MeasuredAgeSeconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,6 +18,17 @@ type Measurement struct {
 	Since uint64
 }
 
+const microsecondsPerSecond = uint64(time.Second / time.Microsecond)
+
+// writeTo encodes Since as an age in seconds, which takes no bytes while stamps are current.
+func (m Measurement) writeTo(batch *wire.PeerBatch) {
+	batch.MeasuredTime, batch.MeasuredAgeSeconds = m.Time, (m.Time-min(m.Time, m.Since))/microsecondsPerSecond
+}
+
+func readMeasurement(batch *wire.PeerBatch) Measurement {
+	return Measurement{Time: batch.MeasuredTime, Since: batch.MeasuredTime - min(batch.MeasuredTime, batch.MeasuredAgeSeconds*microsecondsPerSecond)}
+}
+
 // SelectMeasuredTime returns oracle.Settings.MeasuredTime from the measurements of the voters. It ignores a voter that has missed stamps
 // which were current for another one: timestamps may have fallen behind its measurement meanwhile.
 func SelectMeasuredTime(measurements []Measurement) (measuredTime uint64) {

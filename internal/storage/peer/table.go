@@ -224,7 +224,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		return nil, false, nil
 	}
 	now := t.config.Host.Now()
-	p.measured.set(Measurement{Time: batch.MeasuredTime, Since: batch.MeasuredSince}, now)
+	p.measured.set(readMeasurement(batch), now)
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
 		if p.isBacklogged = p.roundTrips.observe(batch, now, t.detector.lag); batch.IsHearing && !p.isBacklogged {
 			p.unheardTicks.Store(0)
@@ -388,7 +388,7 @@ func (t *Table) Flush() {
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
 			batch.IsOutdated, batch.IsRecovering = t.outdatedError != nil, t.IsRecovering()
 			t.writeTimes(p, batch, now)
-			batch.MeasuredTime, batch.MeasuredSince = measurement.Time, measurement.Since
+			measurement.writeTo(batch)
 			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
 				batch.MovedStores = t.listMovedStores()
 			}
