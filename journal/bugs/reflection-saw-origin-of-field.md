@@ -19,4 +19,7 @@
   The zero value of a row still differs from those, as in 7038974d (`TestKnownIssueZeroFieldOfARowDiffersByReflection`). Whatever is deeply equal to the zero `Field` is also zero for `omitzero`,
   which would then omit a struct without marking its fields, and a patch would miss their change. Marking each zero value at once would end the patching of booleans and counters, and the first change of an empty text, such as the notice of the example app, would run every query.
   The page does not help, since a comparison with the zero `Field` ends at its nil slice. That comparison is false whatever the row holds, so patches and runs agree.
+- **Attempt for the zero value:** Built: decoding leaves a zero value without an origin, and `TraceRow` marks its column at once. The known issue's test then finds no difference, and the other tests of the root package and of the codec pass.
+  But every change from a zero value runs its queries again, although the manual says that a copied `Field` is patched. `dispatch --scale 0.01 --duration 15s --functions go`, run alternately on four busy cores, had 3.1 and 2.9 re-runs and 1.8 patches
+  for each commit, against 0.3 re-runs and 4.1 and 4.3 patches. With `--warmup 120s` it had 1.2 re-runs, in one run. Not kept. No design has both: `DeepEqual` follows no pointer of a value that equals the zero `Field`, so nothing can detect that read.
 - **Test:** field_reflection_test.go.
