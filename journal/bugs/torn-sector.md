@@ -7,7 +7,9 @@
   The tail's sector has the record in each half, so a tear leaves one whole.
 - **Rejected.** Accepting the pattern at any offset, without a terminator: a damaged length then reaches the fill, and one missing last byte equals a damaged one.
   Opening such a store as an unverified copy: a single node would lose an acknowledged commit without an error.
-- **Cost.** One more `pwrite` for each append, and fewer second syncs, since a frame may now end anywhere in a sector. The tail names its fill by a new key, so at the first start after an upgrade or a rollback
-  the frames above the tail record go unchecked. Those exist only after a power loss.
+- **Cost.** One more `pwrite` for each append, and fewer second syncs, since a frame may now end anywhere in a sector. The tail names its fill by a new key, so at its first start after a rollback 7038974d does not check
+  the frames above the tail record. Those exist only after a power loss.
+- **Regression.** A review found that the first version skipped that check after an upgrade too. Damage to an acknowledged frame, which 7038974d refuses, then passed as a torn end. A log whose tail record has the
+  old key is now checked by the old rule, which still refuses a torn sector in it. The test is `TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage`.
 - **Limit.** A hole of under 8 bytes with written bytes after it has too little of the pattern, and is refused as damage. That needs a disk that tears within a word and also writes out of order.
 - **Test.** `TestStoreOpensWithATornSector`, `TestFrameTornAtAnyByteIsAccepted`, `TestTailRecordTornAtAnyByteIsAccepted`, `TestDamageToAnyBytesOfAFrameIsNoTornWrite`.

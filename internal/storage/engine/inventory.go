@@ -69,6 +69,8 @@ type storedTail struct {
 	filePrefix
 	// FillEnd is that of openSegment. Releases that know no terminators read "fillEnd", and skip their check of the fill without it.
 	FillEnd int64 `json:"terminatedFillEnd,omitempty"`
+	// UnterminatedFillEnd replaces FillEnd in the record of such a release.
+	UnterminatedFillEnd int64 `json:"fillEnd,omitempty"`
 }
 
 // encodeRecord returns a line of JSON, and a line with its checksum.

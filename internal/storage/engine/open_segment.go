@@ -58,7 +58,7 @@ func (f *openSegment) SyncData() error {
 		return err
 	}
 	f.synced = f.written
-	f.fileSystem.exitOnError(f.fileSystem.inventory.setTail(storedTail{f.name, f.synced, f.fillEnd}, needsTailSync))
+	f.fileSystem.exitOnError(f.fileSystem.inventory.setTail(storedTail{Name: f.name, filePrefix: f.synced, FillEnd: f.fillEnd}, needsTailSync))
 	return nil
 }
 
@@ -77,22 +77,26 @@ func (f *openSegment) terminateFrame() error {
 // verifySegmentEnd fails unless the valid frames of the segment that tail names are followed by its fill, or by a torn frame.
 func (v *inventory) verifySegmentEnd(tail storedTail) error {
 	s, isSegment := parseSegmentName(filepath.Base(tail.Name))
-	if !isSegment || tail.FillEnd == 0 { // earlier releases write no terminators
+	fillEnd, isTorn := tail.FillEnd, isTornOrUnwritten
+	if fillEnd == 0 {
+		fillEnd, isTorn = tail.UnterminatedFillEnd, isUnterminatedFrameTorn
+	}
+	if !isSegment || fillEnd == 0 { // releases without a fill sync the tail record for every frame
 		return nil
 	}
 	return v.useFile(tail.Name, func(file vfs.File) error {
-		data, err := io.ReadAll(io.LimitReader(file, tail.FillEnd))
+		data, err := io.ReadAll(io.LimitReader(file, fillEnd))
 		switch {
 		case err != nil:
 			return err
-		case int64(len(data)) < tail.FillEnd:
-			return fmt.Errorf("%s is corrupt: it has %d bytes, but %d were synced", v.getPath(tail.Name), len(data), tail.FillEnd)
+		case int64(len(data)) < fillEnd:
+			return fmt.Errorf("%s is corrupt: it has %d bytes, but %d were synced", v.getPath(tail.Name), len(data), fillEnd)
 		}
 		marker, start, sequence := binary.LittleEndian.AppendUint64(nil, s.marker), 0, uint64(0)
 		for frame := cutFrame(data, marker); frame != nil; frame = cutFrame(data[start:], marker) {
 			start, sequence = start+len(frame), binary.LittleEndian.Uint64(frame[sequenceOffset:])
 		}
-		if !isTornOrUnwritten(data, start, s.marker, sequence+1) {
+		if !isTorn(data, start, s.marker, sequence+1) {
 			return fmt.Errorf("%s is corrupt: the frame at offset %d was written in full, but is invalid", v.getPath(tail.Name), start)
 		}
 		return nil
