@@ -43,6 +43,9 @@ backend servers
     http-request set-timeout server 2s if is_stream !{ urlp(maxStalenessMs) -m found }
     retry-on conn-failure response-timeout
     http-request disable-l7-retry unless is_stream
+    option srvtcpka
+    srvtcpka-idle 2s
+    srvtcpka-intvl 1s
     default-server inter 250ms fastinter 50ms fall 2
 `
 
@@ -82,7 +85,7 @@ func (c *Cluster) writeHAProxyConfig(index int, address, algorithm string) (conf
 	source[3] = byte(1 + index)
 	config := fmt.Appendf(nil, haproxyConfig, address, algorithm, netip.AddrFrom4(source))
 	for _, server := range c.ListServers() {
-		config = fmt.Appendf(config, "    server %s %s check\n    server %[1]s-unchecked %[2]s backup\n", server, server.GetAddress())
+		config = fmt.Appendf(config, "    server %s %s tcp-ut 5s check\n    server %[1]s-unchecked %[2]s tcp-ut 5s backup\n", server, server.GetAddress())
 	}
 	configFile = c.local.GetPath(fmt.Sprintf("haproxy-%d.cfg", index))
 	return configFile, os.WriteFile(configFile, config, 0o600)
