@@ -18,6 +18,7 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.
@@ -146,6 +147,25 @@ func TestResultsCountTowardTheConnectionsLimit(t *testing.T) {
 	}
 	socket.send(`{"type":"unsubscribe","id":1}`, `{"type":"unsubscribe","id":2}`, formatCopySubscribe(1, 1000))
 	socket.expect(protocol.TypeResult)
+}
+
+func TestKnownIssueLargeCallNeverFitsBesideLargeSubscriptions(t *testing.T) {
+	s := startSmallServer(t)
+	call := `{"type":"query","function":"keys:get","id":1000,"args":{"padding":"` + strings.Repeat("x", testBudgetBytes/22) + `"}}`
+	socket := s.dial().skipStaleNotices()
+	socket.send(call)
+	socket.expectReply(1000, "null")
+	_, refusal := socket.subscribeUntilRefused(0)
+	require.Equal(t, errorcode.LimitExceeded, refusal.Code)
+	socket.send(call)
+	response, err := socket.receive()
+	require.NoError(t, err)
+	var violation error
+	if response.Error != nil {
+		require.Equal(t, errorcode.Overloaded, response.Error.Code)
+		violation = fmt.Errorf("each retry of the call is refused, or closes the connection: %s", response.Error.Message)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestOneCallerLeavesMemoryForTheOthers(t *testing.T) {
