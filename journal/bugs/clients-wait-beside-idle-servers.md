@@ -29,4 +29,11 @@ The first version also counted the delay of `rate_limited`. An independent test 
 
 **Cost.** A caller whose backlog overloads each server in turn moves among them. In a common overload on 3 cores, with 3,400 clients, none moved before or after, in two alternating pairs of runs. The change has not run on the fleet.
 
+A second check ran `readset-bench overload --scale 0.01 --factors 2,5 --duration 15s` with four servers on one core of a busy machine, alternating with fde08328. No client reconnected in any of its 24 loads.
+
+| Goodput a second, three runs each | Go, 2x | Go, 5x | TypeScript, 2x | TypeScript, 5x |
+|---|---|---|---|---|
+| fde08328 | 2,805 to 3,444 | 2,636 to 3,209 | 1,709 to 2,128 | 1,200 to 1,705 |
+| With this change, and all others since | 2,503 to 3,593 | 2,515 to 2,676 | 1,275 to 2,179 | 1,329 to 1,610 |
+
 **Tests.** `waiting_test.go` in `gateway` and `membership`, and `overload.test.ts`.

@@ -25,10 +25,12 @@ The rate now omits idle time, and only a pong that is later than two round trips
 
 | Seconds for the first push; for the worst of the third to eighth. nginx, 100 Mbit/s, busy cores | 7038974d | Second attempt | Third | Final |
 |---|---|---|---|---|
-| 1 MB, round trip of 300 ms | 1.9; 0.4 | | 2.2; 0.3 | 1.9; 0.4 |
+| 1 MB, round trip of 300 ms | 2.0; 0.6 | | 2.2; 0.4 | 2.0; 0.5 |
 | 1.9 MB, 400 ms | 3.0; 0.5 | 3.3; 1.6 | 3.4; 0.5 | 2.9; 0.5 |
-| 1.9 MB, 600 ms | 4.4; 0.7 | 5.2; 2.9 | 5.1; 0.8 | 4.5; 0.8 |
-| 200 kB, 1 s | 3.9; 1.2 | 4.4; 2.8 | 4.3; 1.0 | 4.1; 1.7 |
+| 1.9 MB, 600 ms | 4.4; 0.7 | 5.2; 2.9 | 5.2; 0.8 | 4.5; 0.8 |
+| 200 kB, 1 s | 3.9; 1.2 | 4.4; 2.8 | 4.4; 1.0 | 4.1; 1.95 |
+
+Each is the worst of up to four runs. The 1.95 s were the fourth push, which was slow in both runs. It is below the minimum window, so BBR's probe of the round trip is the suspect.
 
 **Result.** The test that found the bug took 0.9 to 2.5 s in two runs on busy cores, against 0.85 to 1.0 s in one run of the third attempt.
 
