@@ -20,6 +20,7 @@
 | `TestSilentClientIsDroppedAndAnIdleOneIsKept`, `TestClientRefreshesItsTokenWithoutReconnecting` | A stall of a second made the idle client silent, or the token expire | Virtual time |
 | `TestResetSparesAConnectionThatReceives` | After a stall the connection had really made no progress | The test passes the time of each reset |
 | `TestAnotherServerTakesAnExpiredLease` | The first server could replace its own expired lease before it was frozen | It freezes with the commit of the lease |
+| `TestClientsActionThatAGoUpgradeOvertakesCallsTheNewCodeOnce` | Its call of 5 MB computes for 6 s under `-race`. Beside 32 parallel tests on four shared cores it passed its timeout of a minute, in 2 runs | It is not parallel |
 | `cluster.test.ts` | The first server had answered all pipelined mutations before its signal | Further mutations follow each signal |
 | TypeScript tests that pause a node | A process runs on for a moment after `kill()` returns | They wait until it has stopped |
 | Browser tests with a mock server | After a handshake of 380 ms, the page abandoned the socket that the test had accepted | One dial, as in Node.js |

@@ -163,11 +163,10 @@ func startOvertakenAction(t *testing.T, config server.Config, name string) (upgr
 	}
 }
 
+// It is not parallel: under the race detector its large call computes for seconds, within transactions that time out after 10 s.
 func TestClientsActionThatAGoUpgradeOvertakesCallsTheNewCodeOnce(t *testing.T) {
-	t.Parallel()
 	for name, adjust := range map[string]func(*server.Config){"no fault": func(*server.Config) {}, "lost replies": loseCommitReplies} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			config := servertest.NewConfig()
 			adjust(&config)
 			upgraded, finish := startOvertakenAction(t, config, "billing:callAll")
