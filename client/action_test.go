@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // actionRequest is an HTTP request that has no answer yet.
@@ -58,6 +60,29 @@ func TestActionIsRepeatedAfterItsServerFallsSilent(t *testing.T) {
 		require.Equal(m.t, first.body, second.body)
 		second.sendValue(m.t)
 		require.NoError(m.t, <-done)
+	})
+}
+
+// The client cannot tell which server behind a load balancer runs its action. See journal/bugs/action-waits-for-silent-server.md.
+func TestKnownIssueSilentServerEndsActionsOnOtherServers(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		requests, done := m.startAction()
+		request := <-requests // which the load balancer has sent to healthyServer
+		silentServer, healthyServer := m.servers[testURLs[0]], m.servers[testURLs[1]]
+		silentServer.delay, silentServer.replacement = time.Minute, healthyServer
+		m.advanceTime(15 * time.Second)
+		require.Len(m.t, healthyServer.sockets, 1)
+		if len(requests) == 0 {
+			request.sendValue(m.t)
+		} else { // the action has started, so its repeated request gets no result
+			const body = `{"error":{"code":"outcome_unknown","message":"the action has started"}}`
+			_, err := fmt.Fprintf((<-requests).socket, "HTTP/1.1 500 Internal Server Error\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			require.NoError(m.t, err)
+		}
+		violation := <-done
+		knownissue.ExpectFailure(m.t, violation)
+		require.ErrorContains(m.t, violation, "outcome_unknown")
 	})
 }
 

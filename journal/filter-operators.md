@@ -69,5 +69,9 @@ The first two need no flow graph: the compiler checks each such operator of the 
 
 - **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
 - **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): the twins of the first three rules, of which `condition || fallback` is the common one; and a range that reaches the `return` only through a helper or a named property.
+  An independent test found that some of these fail only for some arguments, so they can pass an app's tests. `q.eq(role, "admin")` works until `role` equals a field's name, also beside a second `.filter`.
+  `(depot && isNorth(q)) || fallback` works while `depot` is empty, and `field ?? null` until a row lacks the field.
+  Others have only one meaning, which the rules do not recognize: `|| q.eq(1, 1)`, `|| all` with `const all = true` or `q.and()`, `by[view] || fail()`, `a || b || true` with a falsy `b`, `Boolean(a || b) ? ...`,
+  and `fields[name] ?? null` before a test of the result. 7038974d selects the right rows for all of these. No fix for them has been tried.
 
 Eight cases of `TestPredicateMayTestWhetherItHasAnExpression` were such twins. They now have the unambiguous spelling, and their forms have moved to the second test.

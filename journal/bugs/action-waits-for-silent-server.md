@@ -22,6 +22,10 @@ The call is thus repeated at most 30 s after a pause. That costs one handshake p
 | Heartbeats in the action's response | React Native's `fetch` and buffering proxies hide them |
 
 Behind a load balancer, an action may run on another server than the socket's. A dial then says nothing about the action's server, and the proxy's timeout ends that wait.
-A dial that reaches a paused server is hedged, so it ends no action. A silence of the socket's server does end the actions that run on others.
+A dial that reaches a paused server is hedged, so it ends no action.
+
+**Open.** A silence of the socket's server does end the actions that run on others: after 10 s the client repeats their requests, and gets `outcome_unknown` although each action completes.
+The client cannot tell which server has its request. No fix has been tried beyond the rejected options above. One could let a repeated request await the result of the first, which the servers do not keep today.
+`TestKnownIssueSilentServerEndsActionsOnOtherServers` shows it for the Go client.
 
 **Tests.** `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, `TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails`, and their counterparts in `actions.test.ts`.

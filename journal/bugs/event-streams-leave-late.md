@@ -11,7 +11,8 @@
 | With that timeout, a pause of all servers for 6 to 14 s closed every `EventSource` permanently, as an independent review found | The timeout also applies to a reconnect, and the last try ended with 504 | Both configurations answer an `EventSource` with 200 and no event instead |
 
 **Cost.** While no server is reachable, an `EventSource` retries about five times as often. After a pause of its server it has no push for the proxy's 2 s and its
-`retry`, which can exceed the bound of 2 s. A longer `--heartbeat-interval` needs a longer timeout in the proxy.
+`retry`, which can exceed the bound of 2 s. A powered-off machine has the same effect: an independent test measured up to 2.9 s behind HAProxy.
+A longer `--heartbeat-interval` needs a longer timeout in the proxy.
 
 **Tests.** `TestEventStreamStartsWithAShortRetryDelay`, `TestUnavailableServerEndsStreamsWithLongLeases`, and in `proxies.test.ts`
 `ends only the silent event streams that have no lease` and `HAProxy offers no WebSockets over HTTP/2`.

@@ -33,11 +33,14 @@ type windowModelResult struct {
 	// These leave out the first modelWarmupTime.
 	goodputFraction                         float64 // of the capacity
 	meanQueueDelay, maxQueueDelay, meanWait time.Duration
+	timelyCommitCount                       int // of mutations that end within modelCallTimeout of their arrival
 }
 
 const modelDuration, modelWarmupTime = 44 * time.Second, 14 * time.Second
 
 const lightRate = 250
+
+const modelCallTimeout = 10 * time.Second
 
 func (m windowModel) run() (result windowModelResult) {
 	type server struct {
@@ -64,9 +67,13 @@ func (m windowModel) run() (result windowModelResult) {
 					permit.end(true, clock)
 				}
 			}
-			if now >= m.loadStartTime {
-				s.arrivalTimes = append(s.arrivalTimes, slices.Repeat([]time.Duration{now}, random.IntN(2*m.offeredRate/1000+1))...)
-			} else if random.IntN(1000) < lightRate {
+			rate := m.offeredRate
+			if now < m.loadStartTime {
+				rate = lightRate
+			}
+			if rate >= 1000 {
+				s.arrivalTimes = append(s.arrivalTimes, slices.Repeat([]time.Duration{now}, random.IntN(2*rate/1000+1))...)
+			} else if random.IntN(1000) < rate {
 				s.arrivalTimes = append(s.arrivalTimes, now)
 			}
 			for ; len(s.arrivalTimes) > 0 && now-s.arrivalTimes[0] >= MaxWaitTime; s.arrivalTimes = s.arrivalTimes[1:] {
@@ -81,6 +88,9 @@ func (m windowModel) run() (result windowModelResult) {
 				}
 				if now >= modelWarmupTime {
 					commitCount++
+					if endTime-s.arrivalTimes[0] <= modelCallTimeout {
+						result.timelyCommitCount++
+					}
 					result.meanWait += now - s.arrivalTimes[0]
 					result.meanQueueDelay, result.maxQueueDelay = result.meanQueueDelay+idleTime-now, max(result.maxQueueDelay, idleTime-now)
 				}
@@ -237,6 +247,21 @@ func TestOverloadOnALongPathKeepsItsGoodput(t *testing.T) {
 	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
 		runOverloadModels(t, delay, func(t *testing.T, fraction float64) { require.GreaterOrEqual(t, fraction, 0.85) })
 	}
+}
+
+// checkTimelyGoodput offers twice the capacity, and returns an error unless 85% of the capacity commits before the call's timeout.
+func checkTimelyGoodput(serverCount, capacity int) error {
+	result := windowModel{serverCount: serverCount, offeredRate: 2 * capacity / serverCount, capacity: capacity, getPathDelay: delayAfterOneSecond(5 * time.Millisecond)}.run()
+	if fraction := float64(result.timelyCommitCount) / (modelDuration - modelWarmupTime).Seconds() / float64(capacity); fraction < 0.85 {
+		return fmt.Errorf("timely goodput is %.2f of a capacity of %d with maxQueueDelay %v, expected at least 0.85", fraction, capacity, result.maxQueueDelay)
+	}
+	return nil
+}
+
+// The smallest window and the expiry of its permits admit more than a low capacity. See journal/bugs/overload-on-limited-link.md.
+func TestKnownIssueOverloadOfALimitedLinkCollapses(t *testing.T) {
+	require.NoError(t, checkTimelyGoodput(1, 500))
+	knownissue.ExpectFailure(t, checkTimelyGoodput(1, 30))
 }
 
 func TestBusyProcessorsKeepTheLowestTarget(t *testing.T) {

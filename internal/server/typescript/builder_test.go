@@ -2,6 +2,8 @@ package typescript
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -199,18 +201,46 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 	}
 }
 
-// Each differs only in its intent from a mistake that the tests above refuse.
+// Each resembles a mistake that the tests above refuse. Some have only one meaning, which the rules do not recognize.
 func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
-	for selection, expected := range map[string]string{
+	require.Equal(t, []string{`""`, `"abc"`}, selectRows(t, `filter((q) => q.eq(value, "admin"))`, `filter((q) => (no && isNorth(q)) || q.eq(1, 1))`), "other arguments")
+	expectedResults := map[string]string{
 		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:     `"ab"`,
 		`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:      `"ab"`,
 		`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] || byName.rate })`: `"ab"`,
 		`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), undefined))`:                                         `"ac"`,
 		`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? "north"))`:                       `"abc"`,
 		`filter((q) => q.neq(name, "selected"))`:                                                                        `"abc"`,
-	} {
+
+		// Other spellings of the same defaults and comparison.
+		`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:                                        `"ab"`,
+		`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`: `"ac"`,
+		`filter((q) => q.neq(["depot"][0], "selected"))`:                                                                                           `"abc"`,
+
+		// These fail only for some arguments: name equals the name of a field, and value is not empty.
+		`filter((q) => q.eq(name, "admin"))`:                           `""`,
+		`filter((q) => q.eq(name, "depot")).filter((q) => isNorth(q))`: `"ab"`,
+		`filter((q) => (no ? isNorth(q) : q.eq(name, name)))`:          `"abc"`,
+		`filter((q) => (value && isNorth(q)) || q.eq(1, 1))`:           `"ab"`,
+
+		// These have only one meaning.
+		`filter((q) => (yes && isNorth(q)) || q.eq(true, true))`:                                                                                    `"ab"`,
+		`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`:                                                                    `"ab"`,
+		`filter((q) => { const all = q.and(); return (yes && isNorth(q)) || all })`:                                                                 `"ab"`,
+		`filter((q) => { const by = { north: isNorth(q) }, fail = () => { throw new Error("unknown view") }; return by[value] || fail() })`:         `"ab"`,
+		`filter((q) => { const a = yes && isNorth(q), b = no && isCheap(q); return a && b ? q.and(a, b) : a || b || true })`:                        `"ab"`,
+		`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q); return Boolean(a || b) ? q.and(a, b) : true })`:                        `"a"`,
+		`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), by = { cheap: north.lt("rate", 2) }; return no ? by.cheap : north })`: `"ab"`,
+
+		// These have only one meaning, and fail at the first row without a truck.
+		`filter((q) => { const by = { north: q.field("truck") }, field = by[value] ?? null; return field ? q.eq(field, "t1") : true })`: `"b"`,
+		`filter((q) => { const field = (yes && q.field("truck")) || null; return field ? q.eq(field, "t1") : true })`:                   `"b"`,
+	}
+	selections := slices.Sorted(maps.Keys(expectedResults))
+	for index, result := range selectRows(t, selections...) {
 		var violation error
-		if result := selectRows(t, selection)[0]; result != expected {
+		if selection, expected := selections[index], expectedResults[selections[index]]; result != expected {
+			require.Regexp(t, "cannot read|names a field|drops a condition", result, selection)
 			violation = fmt.Errorf("the result of %s is %s, expected %s", selection, result, expected)
 		}
 		knownissue.ExpectFailure(t, violation)

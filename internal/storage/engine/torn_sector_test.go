@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestStoreOpensWithATornSector(t *testing.T) {
@@ -22,6 +24,34 @@ func TestStoreOpensWithATornSector(t *testing.T) {
 			require.NoError(t, e.Close())
 		}
 	}
+}
+
+// A hole of under patternBytes equals damage. See journal/bugs/torn-sector.md.
+func TestKnownIssueShortHoleInATornFrameIsRefused(t *testing.T) {
+	t.Parallel()
+	appends := recordAppends(t, 1)
+	index := slices.IndexFunc(appends, func(a recordedAppend) bool {
+		_, needsOneSync := newFrameCheck(t, a)
+		return needsOneSync && a.end-a.start > sectorBytes
+	})
+	require.GreaterOrEqual(t, index, 0)
+	a := appends[index]
+	openWithHole := func(holeBytes int) error {
+		torn, fill, offset := readFile(t, a.after, a.path), readFile(t, a.before, a.path), a.start+frameHeaderBytes
+		for torn[offset-1] == fill[offset-1] || torn[offset+holeBytes] == fill[offset+holeBytes] {
+			offset++ // the pattern is random, and an equal byte would extend the hole
+		}
+		copy(torn[offset:offset+holeBytes], fill[offset:])
+		e, err := openTestStore(cloneWithFile(t, a.before, a.path, torn))
+		if err != nil {
+			require.ErrorContains(t, err, "was written in full")
+			return err
+		}
+		require.NoError(t, e.Close())
+		return nil
+	}
+	require.NoError(t, openWithHole(patternBytes))
+	knownissue.ExpectFailure(t, openWithHole(patternBytes-1))
 }
 
 // newFrameCheck returns isTornOrUnwritten for versions of the segment of a, and false unless a needed only one sync.

@@ -10,10 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
-func TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage(t *testing.T) {
-	t.Parallel()
+// forEachUnterminatedFrame passes checkFrame segments as release 7038974d writes them: data ends with the frame of a, and fill has no frame.
+func forEachUnterminatedFrame(t *testing.T, checkFrame func(a recordedAppend, data, fill []byte, verifySegment func([]byte) error)) {
 	checkedCount := 0
 	for _, a := range recordAppends(t, 6) {
 		fillEnd, lastSectorBytes := len(readFile(t, a.before, a.path)), a.end%sectorBytes
@@ -35,7 +37,14 @@ func TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage(t *testing.T) {
 			require.NoError(t, errors.Join(err, file.Close()))
 			return (&inventory{fileSystem: store, directory: testStoreDirectory}).verify()
 		}
+		checkFrame(a, data, fill, verifySegment)
+	}
+	require.GreaterOrEqual(t, checkedCount, 10)
+}
 
+func TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage(t *testing.T) {
+	t.Parallel()
+	forEachUnterminatedFrame(t, func(a recordedAppend, data, fill []byte, verifySegment func([]byte) error) {
 		require.NoError(t, verifySegment(data))
 		for offset := a.start; offset < a.end; offset += sectorBytes - offset%sectorBytes {
 			require.NoError(t, verifySegment(slices.Concat(data[:offset], fill[offset:])), "frame [%d, %d) torn at %d", a.start, a.end, offset)
@@ -45,6 +54,19 @@ func TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage(t *testing.T) {
 			damaged[offset] ^= 0x20
 			require.ErrorContains(t, verifySegment(damaged), "was written in full", "frame [%d, %d) damaged at %d", a.start, a.end, offset)
 		}
-	}
-	require.GreaterOrEqual(t, checkedCount, 10)
+	})
+}
+
+// The rule for a log without terminators needs a whole sector of the pattern. See journal/bugs/torn-sector.md.
+func TestKnownIssueTornSectorInALogWithoutTerminatorsIsRefused(t *testing.T) {
+	t.Parallel()
+	forEachUnterminatedFrame(t, func(a recordedAppend, data, fill []byte, verifySegment func([]byte) error) {
+		offset := a.end - patternBytes
+		if offset%sectorBytes < patternBytes {
+			return // so few written bytes may equal the random pattern, and leave the sector unwritten
+		}
+		violation := verifySegment(slices.Concat(data[:offset], fill[offset:]))
+		knownissue.ExpectFailure(t, violation)
+		require.ErrorContains(t, violation, "was written in full")
+	})
 }
