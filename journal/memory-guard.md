@@ -90,5 +90,5 @@ These stayed within the budget with the guard, and were not measured without it:
 - A function that needs more than the budget leaves gets `overloaded` each time, where it took the process beyond `--memory`.
 - An action whose heap cannot grow waits 5 s, and then fails; it failed at once. One action at a time may exceed the part of their heaps, or all would wait for each other.
 - A process that is above 80% of its budget has a smaller cache. The cost in throughput was not measured.
-- A bundle that does not fit beside the loaded ones is refused at its deploy. A server keeps the bundles of its last four catalog versions until it restarts.
+- A bundle that does not fit beside the active one is refused at its deploy. [Replaced bundles are unloaded first](bugs/replaced-bundles-stay-in-memory.md).
 - What a Go function allocates is measured, so that other work yields to it, but it cannot be refused.

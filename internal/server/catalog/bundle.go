@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +53,42 @@ func (c *Catalog) findBundle(stored component) *storedBundle {
 	return &storedBundle{catalog: c, component: stored}
 }
 
+// unloadReplacedBundles precedes the load of next, which is nil for the bundle of a deploy. It makes the code that the newest
+// program does not have collectable, so that this code cannot take the memory of the load. A caller that holds an older program
+// keeps its code, and a later call under that version loads it again.
+func (c *Catalog) unloadReplacedBundles(next *storedBundle) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	programs := slices.Clone(*c.programs.Load())
+	if len(programs) == 0 {
+		return
+	}
+	newestFirst := slices.SortedFunc(slices.Values(programs), func(a, b *program) int { return cmp.Compare(b.version, a.version) })
+	newest := newestFirst[0]
+	replacements := map[*storedBundle]*storedBundle{nil: nil, newest.bundle: newest.bundle, newest.targetBundle: newest.targetBundle}
+	if _, isCurrent := replacements[next]; !isCurrent {
+		return // calls under two older versions would unload each other's code
+	}
+	if next != nil && next == newest.bundle && next.result.Load() == nil {
+		// The calls that began before this version became active still need the previous code.
+		if index := slices.IndexFunc(newestFirst, func(p *program) bool { return p.bundle != nil && p.bundle.result.Load() != nil }); index >= 0 {
+			replacements[newestFirst[index].bundle] = newestFirst[index].bundle
+		}
+	}
+	replaceBundle := func(bundle *storedBundle) *storedBundle {
+		if _, exists := replacements[bundle]; !exists {
+			replacements[bundle] = &storedBundle{catalog: c, component: bundle.component}
+		}
+		return replacements[bundle]
+	}
+	for index, loaded := range programs {
+		if bundle, target := replaceBundle(loaded.bundle), replaceBundle(loaded.targetBundle); bundle != loaded.bundle || target != loaded.targetBundle {
+			programs[index] = loaded.copyWithBundles(bundle, target)
+		}
+	}
+	c.programs.Store(&programs)
+}
+
 // load blocks until the first attempt has ended. Its error is that of storage. A nil bundle has no code.
 func (b *storedBundle) load(at kv.Stamp) (*loadResult, error) {
 	if b == nil {
@@ -78,9 +116,12 @@ func (b *storedBundle) readAndEvaluate(at kv.Stamp) (*loadResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.catalog.unloadReplacedBundles(b)
 	result, startTime := &loadResult{}, time.Now()
 	if hashContent(encoded) == b.component.Version {
 		result.code, result.failure = b.catalog.LoadBundle(encoded)
+	} else if at.CatalogVersion < b.catalog.Store.GetNewestStamp().CatalogVersion {
+		return nil, kv.ErrSnapshotTooOld // the version was replaced and its chunks deleted
 	} else {
 		result.failure = errors.New("the stored bundle does not match its hash")
 	}

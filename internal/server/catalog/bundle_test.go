@@ -3,10 +3,13 @@ package catalog_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,10 +20,12 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/cluster/clusterversion"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/typescript"
 )
 
@@ -152,4 +157,97 @@ func TestBundleWaitsForItsClusterVersion(t *testing.T) {
 	require.ErrorContains(t, c.deploy(node, "plain"), "finish the upgrade")
 	c.store.SetClusterVersion(clusterversion.Versioned)
 	require.NoError(t, c.deploy(node, "plain"))
+}
+
+// retainingCode is reachable as long as a program that was bound to it is, like a TypeScript bundle.
+type retainingCode struct{ catalog.Code }
+
+type retainingProgram struct {
+	function.Program
+	code *retainingCode
+}
+
+func (c *retainingCode) Bind(tables *schema.Schema) (function.Program, error) {
+	bound, err := c.Code.Bind(tables)
+	return retainingProgram{bound, c}, err
+}
+
+// startNodeWithMemoryLimit starts a node that fails to load a bundle while two others are reachable.
+func (c *cluster) startNodeWithMemoryLimit() *catalogtest.Node {
+	var mutex sync.Mutex
+	codes := map[weak.Pointer[retainingCode]]string{}
+	return catalogtest.Start(c, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for deadline := time.Now().Add(catalogtest.Timeout / 2); ; time.Sleep(10 * time.Millisecond) {
+			runtime.GC()
+			maps.DeleteFunc(codes, func(code weak.Pointer[retainingCode], name string) bool {
+				return name == string(bundle) || code.Value() == nil
+			})
+			if len(codes) < 2 {
+				break
+			}
+			if time.Now().After(deadline) {
+				return nil, fmt.Errorf("no memory beside the bundles %q", slices.Sorted(maps.Values(codes)))
+			}
+		}
+		code, err := loadBundle(bundle)
+		retaining := &retainingCode{code}
+		codes[weak.Make(retaining)] = string(bundle)
+		return retaining, err
+	}})
+}
+
+func TestReplacedBundlesAreFreedBeforeTheNextLoad(t *testing.T) {
+	c := newCluster(t)
+	deployer, other := c.startNodeWithMemoryLimit(), c.startNodeWithMemoryLimit()
+	for index := range 4 {
+		name := []string{"plain", "plain2"}[index%2]
+		require.NoError(t, c.deploy(deployer, fmt.Sprint(name, " ", index)))
+		for _, node := range []*catalogtest.Node{deployer, other} {
+			require.Equal(t, `"`+name+`"`, node.MustCall(t, "items:version", ""))
+		}
+	}
+}
+
+// storeWithDeletedVersion finds no immutable key under deletedVersion, like a replica that has applied their deletion.
+type storeWithDeletedVersion struct {
+	kv.Store
+	deletedVersion atomic.Uint64
+}
+
+func (s *storeWithDeletedVersion) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if at.CatalogVersion == s.deletedVersion.Load() && ranges[0].IsImmutable {
+		return make([]kv.ReadResult, len(ranges)), nil
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func TestCallsUnderAReplacedVersionKeepTheirCode(t *testing.T) {
+	c := newCluster(t)
+	store := &storeWithDeletedVersion{Store: c.store}
+	deployer, node := c.startLoadedNode(0), catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadBundle})
+	_, at, err := node.Find("items:version")
+	require.NoError(t, err)
+	held, err := node.GetProgram(at)
+	require.NoError(t, err)
+	for _, bundle := range []string{"plain2", "plain2 padding"} {
+		require.NoError(t, c.deploy(deployer, bundle))
+		require.Equal(t, `"plain2"`, node.MustCall(t, "items:version", ""))
+	}
+	store.deletedVersion.Store(at.CatalogVersion)
+	_, err = node.GetProgram(at)
+	require.ErrorIs(t, err, kv.ErrSnapshotTooOld)
+	store.deletedVersion.Store(0)
+	reloaded, err := node.GetProgram(at)
+	require.NoError(t, err)
+	for _, program := range []function.Program{held, reloaded} {
+		callee, err := program.FindFunction("items:version")
+		require.NoError(t, err)
+		require.NoError(t, node.Cache.View(at, catalogtest.Timeout, func(snapshot function.Snapshot) error {
+			outcome, err := callee.Run(&function.Call{Arguments: []byte("{}"), Snapshot: snapshot})
+			require.Equal(t, `"plain"`, string(outcome.Value))
+			return err
+		}))
+	}
 }

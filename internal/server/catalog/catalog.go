@@ -222,12 +222,14 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 	loaded.bundle = c.findBundle(stored.Active.TypeScript)
 	if stored.Target != nil && stored.Target.TypeScript.Version != stored.Active.TypeScript.Version {
 		loaded.targetBundle = c.findBundle(stored.Target.TypeScript)
-		go func() { _, _ = loaded.targetBundle.load(at) }() // its next use retries
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := *c.programs.Load()
 	c.programs.Store(new(append([]*program{loaded}, previous[:min(len(previous), retainedProgramCount-1)]...)))
+	if loaded.targetBundle != nil {
+		go func() { _, _ = loaded.targetBundle.load(at) }() // its next use retries
+	}
 	return loaded, nil
 }
 
@@ -263,6 +265,14 @@ type program struct {
 	bindMutex       sync.Mutex       // serializes the writers of boundBundle
 	boundBundle     atomic.Pointer[boundBundle]
 	systemFunctions map[string]function.Function
+}
+
+// copyWithBundles returns an unbound copy of p that has the given bundles.
+func (p *program) copyWithBundles(bundle, targetBundle *storedBundle) *program {
+	return &program{
+		version: p.version, record: p.record, schema: p.schema, goFunctions: p.goFunctions, lacksGoCode: p.lacksGoCode,
+		bundle: bundle, targetBundle: targetBundle, systemFunctions: p.systemFunctions,
+	}
 }
 
 // lacksFunction reports whether the function called name is deployed, but needs Go code that this server does not have.

@@ -58,6 +58,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return Deployment{}, function.NewError(errorcode.LimitExceeded,
 			"the bundle of %d bytes exceeds the limit of %d", len(bundle), MaxBundleBytes)
 	}
+	c.unloadReplacedBundles(nil)
 	knownTimestamp, startTime := c.Store.GetNewestStamp().Timestamp, time.Now()
 	code, err := c.LoadBundle(bundle)
 	needsPreload := time.Since(startTime) > maxLoadPause

@@ -1,0 +1,18 @@
+# Replaced bundles took the memory of the next one
+
+**Found by** an independent test of the [memory guard](../memory-guard.md). No release had the bug.
+
+**Symptom.** Two idle servers with `--memory 1GiB`, and an app of 55 modules that each import a package of 3 MB. The third deploy and all later ones were refused for lack of memory.
+If the server that took the deploy had been restarted, the deploy succeeded, and no TypeScript function loaded on the other server until its restart.
+
+**Cause.** The catalog kept the code of its last four versions. The guard counted it as held, and refused the load of the current bundle.
+
+**Fix.** Before a load, `unloadReplacedBundles` replaces each older program by a copy without loaded code. Programs stay immutable for the calls that hold them. The previous code is kept during the first load
+of a bundle that is already active, since calls under the previous version still arrive. A later call under an older version loads its bundle again; if the chunks are deleted, it gets `ErrSnapshotTooOld`,
+like one whose record is deleted, and no failure is cached.
+
+**Rejected.** Clearing `boundBundle` in place: `FindFunction` reads it after `GetProgram` has returned.
+
+**Cost.** A call that is two bundles behind waits for a load. A server still holds the previous bundle until the next load, and a deploy needs memory for two.
+
+**Tests.** `TestReplacedBundlesAreFreedBeforeTheNextLoad`, `TestCallsUnderAReplacedVersionKeepTheirCode`.
