@@ -98,6 +98,31 @@ func TestLeadOfTimestampsIsReportedAndRecorded(t *testing.T) {
 	})
 }
 
+func TestLeadThatEndsWithAForwardStepIsRecorded(t *testing.T) {
+	for _, restartsNodes := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts the nodes: ", restartsNodes), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.sleep(time.Second)
+				c.setClockOffsets(-time.Minute)
+				c.sleep(30 * time.Second)
+				correctionTime := kv.Timestamp(c.host.WallClock().UnixMicro())
+				if restartsNodes {
+					c.restartAllNodes(false)
+				}
+				c.setClockOffsets(0)
+				c.sleep(10 * time.Second)
+				require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+				skippedTo := c.client.GetSkippedTo()
+				require.GreaterOrEqual(t, skippedTo, correctionTime-100_000)
+
+				c.sleep(30 * time.Second)
+				c.getStamp()
+				require.Equal(t, skippedTo, c.client.GetSkippedTo())
+			})
+		})
+	}
+}
+
 func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {
 	const step = 45 * time.Second
 	for _, losesVoter := range []bool{false, true} {
@@ -153,6 +178,32 @@ func TestVoterThatMissedACorrectionLeavesTheGuardIntact(t *testing.T) {
 					stopNode((voterIndex + distance) % 3)()
 					require.Less(t, c.getTimeError().Abs(), 2*time.Second)
 				}
+			})
+		})
+	}
+}
+
+func TestVoterThatReturnsWhileTimestampsStandStillLeavesTheGuardIntact(t *testing.T) {
+	const step = time.Minute
+	for voterIndex := range 3 {
+		t.Run(fmt.Sprint(voterIndex), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.sleep(time.Second)
+				c.setClockOffsets(step)
+				c.sleep(5 * time.Second)
+				measured, stopTime := c.nodes[voterIndex].node.GetMeasuredTime(), c.host.Now()
+				c.nodes[voterIndex].Kill()
+				c.setClockOffsets(0)
+				c.sleep(step - 6*time.Second)
+				require.NoError(t, c.client.GuardClock(timeout))
+				c.measuredTime = measured
+				c.measuredTime.Time += kv.Timestamp((c.host.Now() - stopTime).Microseconds())
+				first, startTime := c.getStamp().Timestamp, c.host.Now()
+				c.restartNode(voterIndex, false)
+				c.setClockOffsets(step)
+				c.sleep(10 * time.Second)
+				advance := time.Duration(c.getStamp().Timestamp-first) * time.Microsecond
+				require.InDelta(t, (c.host.Now() - startTime).Seconds(), advance.Seconds(), 2)
 			})
 		})
 	}

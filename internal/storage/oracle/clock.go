@@ -84,15 +84,29 @@ func (i *issuer) findUnconfirmedTime() kv.Timestamp {
 	return timeOfDay
 }
 
-// FindUnrecordedLead returns the last timestamp if it is too far ahead of both the time of day and Settings.SkippedTo, and otherwise 0.
-// A skip to it moves no timestamp, and records that the times of day before it do not match their timestamps.
+// FindUnrecordedLead returns a timestamp to skip to, or 0. The skip moves no timestamp beyond the oracle's clock, and records that the
+// times of day before it do not match their timestamps. It is the last timestamp if that is too far ahead of both the time of day and
+// Settings.SkippedTo. It is the clock if that has left a recorded lead by a step, since the lead's commits were made during that interval.
 func (s *Server) FindUnrecordedLead() kv.Timestamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if i := s.issuer; i != nil && i.clockError < -MaxClockError && computeLead(i.sequence.GetLast(), i.SkippedTo) > MaxClockError {
-		return i.sequence.GetLast()
+	i := s.issuer
+	if i == nil {
+		return 0
+	}
+	last := i.sequence.GetLast()
+	switch isRecorded := last <= GetMaxRecordedLead(i.SkippedTo); {
+	case !isRecorded && i.clockError < -MaxClockError:
+		return last
+	case isRecorded && i.SkippedTo != 0 && computeLead(i.Clock, last) > MaxClockError:
+		return i.Clock
 	}
 	return 0
+}
+
+// GetMaxRecordedLead returns the highest timestamp that may be too far ahead of the time of day without a skip beyond skippedTo.
+func GetMaxRecordedLead(skippedTo kv.Timestamp) kv.Timestamp {
+	return skippedTo + kv.Timestamp(MaxClockError.Microseconds())
 }
 
 // GetClockError returns how far the time of day of a quorum is ahead of the oracle. It is 0 unless the server issues timestamps.

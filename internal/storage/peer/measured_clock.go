@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +21,12 @@ type Measurement struct {
 
 const microsecondsPerSecond = uint64(time.Second / time.Microsecond)
 
+// getAge returns the microseconds since the last current stamp.
+func (m Measurement) getAge() uint64 { return m.Time - min(m.Time, m.Since) }
+
 // writeTo encodes Since as an age in seconds, which takes no bytes while stamps are current.
 func (m Measurement) writeTo(batch *wire.PeerBatch) {
-	batch.MeasuredTime, batch.MeasuredAgeSeconds = m.Time, (m.Time-min(m.Time, m.Since))/microsecondsPerSecond
+	batch.MeasuredTime, batch.MeasuredAgeSeconds = m.Time, m.getAge()/microsecondsPerSecond
 }
 
 func readMeasurement(batch *wire.PeerBatch) Measurement {
@@ -31,13 +35,23 @@ func readMeasurement(batch *wire.PeerBatch) Measurement {
 
 // SelectMeasuredTime returns oracle.Settings.MeasuredTime from the measurements of the voters. It ignores a voter that has missed stamps
 // which were current for another one: timestamps may have fallen behind its measurement meanwhile.
-func SelectMeasuredTime(measurements []Measurement) (measuredTime uint64) {
-	var latestSince uint64
+//
+// Timestamps up to maxStandingTimestamp may have stood still, so only its age shows such a voter. Above it the age is ignored, since
+// that of a paused virtual machine is too low.
+func SelectMeasuredTime(measurements []Measurement, maxStandingTimestamp uint64) (measuredTime uint64) {
+	latestSince, minAge, maxGap := uint64(0), uint64(math.MaxUint64), uint64(maxStampGap.Microseconds())
 	for _, measurement := range measurements {
 		latestSince = max(latestSince, measurement.Since)
 	}
+	isRecent := func(m Measurement) bool { return m.Time != 0 && latestSince-m.Since <= maxGap }
 	for _, measurement := range measurements {
-		if latestSince-measurement.Since <= uint64(maxStampGap.Microseconds()) {
+		if isRecent(measurement) {
+			minAge = min(minAge, measurement.getAge())
+		}
+	}
+	mayHaveStood := latestSince != 0 && latestSince <= maxStandingTimestamp
+	for _, measurement := range measurements {
+		if isRecent(measurement) && (!mayHaveStood || measurement.getAge()-minAge <= maxGap) {
 			measuredTime = max(measuredTime, measurement.Time)
 		}
 	}

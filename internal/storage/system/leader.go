@@ -62,12 +62,14 @@ func (l *Leader) Update(voters []*peer.Peer) {
 				settings.VoterReplicaIDs = append(settings.VoterReplicaIDs, replica.Id)
 			}
 		}
-		if ceiling := l.Oracle.Update(settings); ceiling != 0 && !l.isRaisingCeiling {
-			l.raiseCeiling(ceiling)
-		}
+		ceiling := l.Oracle.Update(settings)
 		if timestamp := l.Oracle.FindUnrecordedLead(); timestamp != 0 && !l.isRecordingLead {
 			l.isRecordingLead = true
 			l.Propose(&format.SystemChange{Change: &format.SystemChange_SkipToTimestamp{SkipToTimestamp: timestamp}}, func(*wire.Failure) { l.isRecordingLead = false })
+		}
+		// Under a higher ceiling, timestamps would follow a step before its skip is recorded.
+		if ceiling != 0 && !l.isRaisingCeiling && !l.isRecordingLead {
+			l.raiseCeiling(ceiling)
 		}
 	}
 	// Requesters turn to a leader when they hear of it, so it first needs room below its ceiling.
@@ -129,7 +131,7 @@ func (l *Leader) getMeasuredTime(voters []*peer.Peer) kv.Timestamp {
 			measurements = append(measurements, l.Peers.GetPeerMeasuredTime(voter, now))
 		}
 	}
-	return peer.SelectMeasuredTime(measurements)
+	return peer.SelectMeasuredTime(measurements, oracle.GetMaxRecordedLead(l.State.System.SkippedTo))
 }
 
 // ReceiveRequest proposes a change. Update must come before its answer leaves.
