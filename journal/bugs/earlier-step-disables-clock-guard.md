@@ -17,6 +17,14 @@
 - **Cost:** A node overwrites its clock file every second or two, without a sync.
 - **Test:** `TestVoterThatMissedACorrectionLeavesTheGuardIntact`.
 
+## A voter that returned while timestamps stood still
+
+- **Found:** An independent test of that fix. The voter returned before the corrected clocks had caught up, and a second step expired a row with a lifetime of 30 s after 6 s.
+- **Cause:** The timestamp of the last current stamp does not advance while timestamps stand still, so the voter's looked recent.
+- **Fix:** While the latest such timestamp is within 10 s of the last skip, which records a lead, the oracle also ignores a measurement whose age is over 2 s above another voter's. No message changes.
+- **Rejected:** Comparing ages always. A paused virtual machine has too low an age, and would void the outage that another voter has measured.
+- **Test:** `TestVoterThatReturnsWhileTimestampsStandStillLeavesTheGuardIntact`.
+
 ## Open: the time stands still after the first step
 
 Without a lifetime, timestamps wait until the corrected clocks have caught up. The same test found that no rate limit refills meanwhile, and a delay of a job does not end either. Two designs were weighed, and neither was built:

@@ -9,3 +9,12 @@
 - **Rejected.** A field in each segment, as for a lag: the segments with the commits of a time can follow it by hours. The backup's own clock as the reference: a wrong one would refuse every time of day.
 - **Cost.** The status is unhealthy until the clocks have caught up. A lead of up to 10 s is not recorded, as for a lag. After a skip, also that of `confirm-clock`, every earlier time of the archive needs a timestamp, which the error names.
 - **Test.** `TestLeadOfTimestampsIsReportedAndRecorded`, `TestTimeOfDayIsRefusedBeforeASkipThatTheBackupDidNotWitness`.
+
+## A lead that ended with a forward step
+
+- **Found by** an independent test of that fix. The clocks were 60 s behind for 30 s. `--at` a time in that period then had 60 rows where 20 had been sent.
+- **Cause.** Only the timestamp at which the time stood still was recorded. The correction stepped over the times of day at which those commits were made.
+- **Fix.** If the oracle's clock is over 10 s beyond a last timestamp that is within 10 s of the last skip, the leader logs a skip to that clock before it raises the ceiling. That needs no state, so it also holds after a failover.
+- **Cost.** An outage of over 10 s directly after a skip is recorded as another skip.
+- **Not covered.** Clocks that stay behind until they have caught up with the timestamps look right from then on. Their later correction looks like any other forward step, and is not recorded.
+- **Test.** `TestLeadThatEndsWithAForwardStepIsRecorded`.
