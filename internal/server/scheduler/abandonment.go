@@ -2,11 +2,13 @@ package scheduler
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -21,7 +23,13 @@ const (
 	// unchangedRetryDelay is the delay of a retry, for each abandoned run of the query, if no commit is known to have changed its
 	// inputs. The reads of an abandoned run are unknown, so a change may still have ended the cause.
 	unchangedRetryDelay = 5 * time.Second
+	// undelayedRunCount is the number of abandoned runs that do not add to that delay for the first attempt of a new query at a later
+	// timestamp. Such a query has no read set that would show a change.
+	undelayedRunCount = 16
 )
+
+// errRunRefused is part of the error of a refresh that must not start a run, and whose outcome is therefore unknown.
+var errRunRefused = errors.New("the run was refused")
 
 // errAbandoned is the error of a run whose failure has been reported already.
 var errAbandoned = errors.New("the run was abandoned")
@@ -34,6 +42,15 @@ type abandonedRun struct {
 	stamp         kv.Stamp
 	time          time.Duration
 	failure       *function.Error
+}
+
+// getErrorAt returns the error of a refresh at timestamp that the run blocks. A run at another timestamp might succeed.
+func (a *abandonedRun) getErrorAt(timestamp kv.Timestamp, functionName string) error {
+	if timestamp == a.stamp.Timestamp {
+		return a.failure
+	}
+	return fmt.Errorf("%w: %w", errRunRefused, function.NewError(errorcode.Overloaded,
+		"%s cannot run now, because an earlier run with these arguments exceeded the time limit and has not ended", functionName))
 }
 
 // abandonedRuns holds those of one function, except where a later run has succeeded. They outlive their queries, or else each
@@ -117,8 +134,14 @@ func (s *Scheduler) findBlockingRun(r *refresh, runs []*abandonedRun) *abandoned
 	unyieldedCount := counts.GetUnyieldedCount()
 	hasCapacity := counts.GetAbandonedCount() < maxAbandonedCount && unyieldedCount < min(maxUnyieldedCount, s.pool.GetProcessorShare())
 	hasChanged := r.query.cell.changedAt.Load() > last.stamp.Timestamp
+	delayedCount := len(runs)
+	r.query.mutex.Lock()
+	if r.previous.result == nil && r.query.failureCount == 0 && r.stamp.Timestamp != last.stamp.Timestamp {
+		delayedCount -= undelayedRunCount
+	}
+	r.query.mutex.Unlock()
 	// Beside a loop, a query saves its last retry for a change, unless it has no read set that would show one.
-	isDue := (unyieldedCount == 0 || len(r.readSet) == 0) && s.host.Now()-last.time >= time.Duration(len(runs))*unchangedRetryDelay
+	isDue := (unyieldedCount == 0 || len(r.readSet) == 0) && s.host.Now()-last.time >= time.Duration(delayedCount)*unchangedRetryDelay
 	if hasCapacity && (hasChanged || isDue) {
 		return nil
 	}

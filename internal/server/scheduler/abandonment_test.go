@@ -178,9 +178,13 @@ func TestLoopingFirstRunIsRetried(t *testing.T) {
 func TestRepeatedSingleQueriesLeaveABoundedNumberOfLoops(t *testing.T) {
 	runStuckFixture(t, 8, func(t *testing.T, f *fixture, stuck *stuckFunction) {
 		f.write("a", "loop")
-		for range 8 {
+		for index := range 8 {
+			expected := errorcode.FunctionTimeout
+			if index >= maxUnyieldedCount {
+				expected = errorcode.Overloaded
+			}
 			_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
-			require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
+			require.Equal(t, expected, function.ToError(err).Code)
 			sleepFor(time.Minute)
 		}
 		require.EqualValues(t, maxUnyieldedCount, stuck.loopingCount.Load())
@@ -198,7 +202,7 @@ func TestAbandonedRunOfARemovedQueryFailsOnlyCallersWithItsClaims(t *testing.T) 
 			outcome.ClaimsRead = []string{"sub"}
 			return outcome, err
 		}}
-		f.write("a", "block")
+		f.write("a", "loop")
 		queryAs := func(subject string, timeout time.Duration) error {
 			request := newRequest("personal", "")
 			request.Identity = function.Identity{"sub": strconv.Quote(subject)}
@@ -207,9 +211,51 @@ func TestAbandonedRunOfARemovedQueryFailsOnlyCallersWithItsClaims(t *testing.T) 
 		}
 		require.Error(t, queryAs("a", time.Second))
 		sleepFor(functiontest.NativeTimeLimit + time.Second)
-		require.Equal(t, errorcode.FunctionTimeout, function.ToError(queryAs("a", time.Second)).Code)
+		require.Equal(t, errorcode.Overloaded, function.ToError(queryAs("a", time.Second)).Code)
 		require.NoError(t, queryAs("b", time.Second))
 	})
+}
+
+func TestSingleQueryRunsAfterACommitHasEndedTheCauseOfBlockedRuns(t *testing.T) {
+	runStuckFixture(t, 2, func(t *testing.T, f *fixture, _ *stuckFunction) {
+		for index := range 4 {
+			f.write("a", "block"+strconv.Itoa(index))
+			_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
+			require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
+			sleepFor(time.Second)
+		}
+		f.write("a", "new")
+		result, _, err := f.Query(newRequest("stuck", "a"), time.Second)
+		require.NoError(t, err)
+		require.Equal(t, "new", string(result.Value))
+	})
+}
+
+func TestSingleQueryThatCannotRunGetsARetryableError(t *testing.T) {
+	for _, value := range []string{"block", "loop"} {
+		for _, hasSubscriber := range []bool{false, true} {
+			runStuckFixture(t, 8, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+				f.write("a", value)
+				if hasSubscriber {
+					f.subscribe(newRequest("stuck", "a"))
+				}
+				for index := range 200 {
+					f.write("b", strconv.Itoa(index))
+					_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
+					require.Error(t, err)
+					sleepFor(time.Second)
+				}
+				require.Less(t, stuck.blockedCount.Load(), int64(maxAbandonedCount/4))
+				f.write("a", "new")
+				_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
+				require.Equal(t, errorcode.Overloaded, function.ToError(err).Code)
+				stuck.releaseRuns()
+				sleepFor(time.Second)
+				_, _, err = f.Query(newRequest("stuck", "a"), time.Minute)
+				require.NoError(t, err)
+			})
+		}
+	}
 }
 
 func TestQueryThatHasRecoveredIsNotFailedByTheLoopsOfOthers(t *testing.T) {

@@ -48,7 +48,7 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	if isReported {
 		delay = q.countFailure()
 		q.needsBroadcast = true
-	} else if errors.Is(err, kv.ErrTimeUnconfirmed) { // which can last until an operator acts
+	} else if errors.Is(err, kv.ErrTimeUnconfirmed) || errors.Is(err, errRunRefused) { // which can last until an operator acts
 		delay = q.countFailure()
 	}
 	isFirstFailure := q.failureCount == 1

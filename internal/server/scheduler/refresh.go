@@ -95,7 +95,7 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 	abandoned := r.listAbandonedRuns()
 	if suspended == nil {
 		if blocking := s.findBlockingRun(r, abandoned); blocking != nil {
-			s.failRefresh(r, blocking.failure, blocking.claimNames)
+			s.failRefresh(r, blocking.getErrorAt(r.stamp.Timestamp, q.profile.name), blocking.claimNames)
 			return
 		}
 	}
