@@ -19,6 +19,9 @@ type Error struct {
 	IsApplicationError bool
 	// IsUnsupported marks the use of something that the TypeScript runtime lacks. A TypeScript parent of the function cannot catch it either.
 	IsUnsupported bool
+	// BackgroundFailure, unless it is nil, replaces this retryable error for a subscription or a job. The run itself caused the refusal,
+	// and the server would otherwise repeat it at once and without end.
+	BackgroundFailure *Error
 }
 
 // NewError returns an Error with a formatted message.

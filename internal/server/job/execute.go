@@ -169,6 +169,8 @@ func (a *attempt) stopSlotTimer() bool { return a.slotTimer == nil || a.slotTime
 func findFailure(err error) *function.Error {
 	if failure, ok := errors.AsType[*function.Error](err); ok && !failure.Code.IsRetryable() {
 		return failure
+	} else if ok && failure.BackgroundFailure != nil {
+		return failure.BackgroundFailure
 	}
 	if errors.Is(err, kv.ErrInvalid) {
 		return function.ToError(err)

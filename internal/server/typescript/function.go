@@ -123,7 +123,11 @@ func (f *boundFunction) runInInstance(call *function.Call, state *actionRun) (fu
 	outcome, err := sandbox.runFunction(f, call, state)
 	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
-		err = function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using, or more than the server's --memory leaves", f.name)
+		refusal := function.NewError(errorcode.Overloaded, "%s needs memory that other runs are using, or more than the server's --memory leaves", f.name)
+		if errors.Is(err, quickjs.ErrOversizedHeap) {
+			refusal.BackgroundFailure = function.NewLimitError("%s needs more memory than the server's --memory leaves", f.name)
+		}
+		err = refusal
 	}
 	if errors.Is(err, quickjs.ErrTimeout) {
 		err = function.NewError(errorcode.FunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)

@@ -30,6 +30,8 @@ const (
 	maxUnreservedCopyBytes = 256 << 10
 	// guaranteedSmallDivisor sets the part of SmallLimitBytes that small heaps get even from a process without free memory.
 	guaranteedSmallDivisor = 8
+	// minOversizedDivisor sets the part of Limits.MemoryBytes that a heap needs for ErrOversizedHeap. A process that refuses less is overloaded.
+	minOversizedDivisor = 8
 )
 
 // chargeSmallHeap reports false if the budget has no room for the VM. It is called when a run starts and before each of its
@@ -74,11 +76,13 @@ func (vm *VM) extendHeap(endBytes int) {
 		stepBytes := min(len(vm.arena), endBytes+freeGrowthBytes) - header.budgetedBytes
 		vm.borrowedBytes += stepBytes
 		if vm.budget.usedBytes.Add(int64(stepBytes)); int64(vm.borrowedBytes) > vm.budget.LimitBytes {
-			vm.abortForBudget()
+			vm.abortForBudget(ErrBudgetExhausted)
 		}
-		vm.awaitMemory(func() bool {
+		if !vm.awaitMemory(func() bool {
 			return vm.budget.usedBytes.Load() <= vm.budget.LimitBytes || vm.budget.WaitTime > 0 && vm.budget.preferred.Load() == vm.resources
-		})
+		}) {
+			vm.abortForBudget(ErrBudgetExhausted)
+		}
 		header.budgetedBytes += stepBytes
 	}
 	if endBytes > vm.reservedBytes {
@@ -90,7 +94,7 @@ func (vm *VM) extendHeap(endBytes int) {
 // reserveArena raises reservedBytes to endBytes, or ends the run.
 func (vm *VM) reserveArena(endBytes int) {
 	pages, isSmall := vm.arena[max(vm.reservedBytes, vm.arena.getHeader().usedBytes):endBytes], vm.borrowedBytes == 0
-	vm.awaitMemory(func() bool {
+	vm.awaitProcessMemory(func() bool {
 		return process.AllocatePages(pages, isSmall) || isSmall && vm.budget.smallUsedBytes.Load() <= vm.budget.SmallLimitBytes/guaranteedSmallDivisor
 	})
 	vm.reservedBytes = endBytes
@@ -102,12 +106,24 @@ func (vm *VM) allocateCopy(byteCount int, allocate func()) {
 		allocate()
 		return
 	}
-	vm.awaitMemory(func() bool { return process.AllocateHeap(byteCount, allocate) })
+	vm.awaitProcessMemory(func() bool { return process.AllocateHeap(byteCount, allocate) })
 }
 
-// awaitMemory ends the run unless tryAllocate succeeds within MemoryBudget.WaitTime, which is not run time. Runs that all end at a refusal
+// awaitProcessMemory ends the run unless tryAllocate, which asks the process for memory, succeeds within awaitMemory.
+func (vm *VM) awaitProcessMemory(tryAllocate func() bool) {
+	if vm.awaitMemory(tryAllocate) {
+		return
+	}
+	hasWaitedForOthers := vm.budget.preferred.Load() == vm.resources
+	if hasWaitedForOthers && vm.borrowedBytes >= len(vm.arena)/minOversizedDivisor && 2*int64(vm.borrowedBytes) > vm.budget.usedBytes.Load() {
+		vm.abortForBudget(ErrOversizedHeap)
+	}
+	vm.abortForBudget(ErrBudgetExhausted)
+}
+
+// awaitMemory reports whether tryAllocate succeeds within MemoryBudget.WaitTime, which is not run time. Runs that all end at a refusal
 // would displace each other without end, so the first of them waits longer, while the others end.
-func (vm *VM) awaitMemory(tryAllocate func() bool) {
+func (vm *VM) awaitMemory(tryAllocate func() bool) bool {
 	const preferredWaitTime, retryInterval = time.Second, 5 * time.Millisecond
 	defer vm.watchdog.isWaiting.Store(vm.watchdog.isWaiting.Swap(true))
 	for startTime := time.Now(); !tryAllocate(); time.Sleep(retryInterval) {
@@ -116,15 +132,16 @@ func (vm *VM) awaitMemory(tryAllocate func() bool) {
 			waitTime += preferredWaitTime
 		}
 		if time.Since(startTime) >= waitTime {
-			vm.abortForBudget()
+			return false
 		}
 	}
+	return true
 }
 
-func (vm *VM) abortForBudget() {
+func (vm *VM) abortForBudget(cause error) {
 	vm.isBroken = true
 	vm.repayBudget()
-	panic(abort{ErrBudgetExhausted})
+	panic(abort{cause})
 }
 
 func (r *resources) repayBudget() {

@@ -37,6 +37,8 @@ var (
 	ErrTimeout         = errors.New("run time limit exceeded")
 	ErrOutOfMemory     = errors.New("memory limit exceeded")
 	ErrBudgetExhausted = errors.New("concurrent runs have exhausted the memory budget")
+	// ErrOversizedHeap is the ErrBudgetExhausted of a run that the process has no room for, although it has most of the memory of large heaps.
+	ErrOversizedHeap = fmt.Errorf("%w, most of it by this run", ErrBudgetExhausted)
 )
 
 const (
