@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -41,9 +42,15 @@ func (u *Subscription) refuseSingleQuery(failure *function.Error) {
 func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	q := r.query
 	failure, isReported := errors.AsType[*function.Error](err)
-	isReported = isReported && !failure.Code.IsRetryable()
 	delay := storageRetryDelay
 	recipients := s.regroupAfterFailure(r, claimsRead)
+	if failure != nil && failure.Code == errorcode.Overloaded {
+		for _, u := range recipients {
+			u.refuseSingleQuery(failure)
+		}
+		failure = cmp.Or(failure.BackgroundFailure, failure)
+	}
+	isReported = isReported && !failure.Code.IsRetryable()
 	q.mutex.Lock()
 	if isReported {
 		delay = q.countFailure()
@@ -63,11 +70,6 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 		}
 	} else {
 		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
-		if failure != nil && failure.Code == errorcode.Overloaded {
-			for _, u := range recipients {
-				u.refuseSingleQuery(failure)
-			}
-		}
 	}
 
 	q.mutex.Lock()

@@ -1,0 +1,12 @@
+# A heap that no longer fits was retried without end
+
+- **Found:** An independent test of the [memory guard](../memory-guard.md), which caused it. No release had it. A server with `--memory 1GiB` held 408 MiB, and a subscription and a job allocated in an endless loop.
+  Over 30 s the subscription was only `stale`, the job had no failure, and 52 of 81 calls of another query with a heap of 20 MiB got `overloaded`.
+- **Cause:** The process refused the heap before it reached the 512 MiB of one run, so the run ended as `overloaded`. The server retries that at once for a subscription or a job, and each retry filled the process again.
+- **Fix:** A run is *oversized* if the process refuses it after the wait in which the other runs end, while it holds at least 64 MiB and most of its budget's large heaps. Its `overloaded` then carries a `BackgroundFailure`
+  of `limit_exceeded`. A subscription reports that and backs off, and a job counts it as a failure. It is not cached as a result, so both recover when memory is free.
+- **After:** In the same 30 s the subscription got `limit_exceeded`, the job had 3 failures, and 32 of 92 calls of the other query got `overloaded`; 7038974d refused none.
+  Each retry still fills the process and waits there for a second, and those 30 s have the shortest delays. A longer period was not measured.
+- **Weighed, not built:** `limit_exceeded` for direct calls too. A client would then give up a mutation that fits a moment later. Its retries have a backoff already.
+- **Cost:** A job with a heap above 64 MiB can use up its attempts while other work fills the process. With less than 64 MiB free, a refusal counts as overload and is retried at once.
+- **Tests:** `TestOnlyTheDominantHeapIsOversized`, `TestOversizedRunIsReportedAndBacksOff` and `TestOversizedRunIsAFailureOfItsJob`.
