@@ -123,6 +123,24 @@ func TestLeadThatEndsWithAForwardStepIsRecorded(t *testing.T) {
 	}
 }
 
+// The clocks catch up with the timestamps before their correction, which then looks like any forward step.
+func TestKnownIssueLateCorrectionOfSlowClocksIsNotRecorded(t *testing.T) {
+	var violation error
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(time.Second)
+		c.setClockOffsets(-time.Minute)
+		c.sleep(90 * time.Second)
+		correctionTime := kv.Timestamp(c.host.WallClock().UnixMicro())
+		c.setClockOffsets(0)
+		c.sleep(10 * time.Second)
+		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+		if skippedTo := c.client.GetSkippedTo(); skippedTo < correctionTime-100_000 {
+			violation = fmt.Errorf("times of day from %d are accepted, although timestamps were behind until %d", skippedTo, correctionTime)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {
 	const step = 45 * time.Second
 	for _, losesVoter := range []bool{false, true} {

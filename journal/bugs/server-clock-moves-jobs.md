@@ -12,8 +12,9 @@
 
 - **Found:** An independent test of that fix. After a pause of 5 s, of storage or of the slow server, `runAfter(6000)` committed in 1 s. A lone slow server also started all jobs late by its error.
 - **Cause:** A first attempt runs at the newest stamp that the server has seen, which was from before the pause. The runner slept until a due time by its own clock.
-- **Fix:** The storage client estimates the database's time: the timestamps of the last second or two in which any arrived, each plus its monotonic age. A delay counts from that estimate if it is later than the clock, and the runner wakes by it.
-  A job still runs only at a snapshot that has reached its due time.
+- **Fix:** The storage client estimates the database's time: the timestamps of the last second or two in which any arrived, each plus its monotonic age. A delay counts from that estimate if it is later than the clock.
+- **Failed attempt:** The runner also woke by that estimate. `TestPromisesHoldUnderFaults` then found a job that ran before its due time by every clock, presumably since timestamps are briefly ahead after a restart of the oracle.
+  A job needs both the server's clock and the timestamps again, so a lone slow server starts jobs late (`TestKnownIssueSlowServerClockMakesJobsLate`).
 - **Rejected:** A fresh stamp for each delay costs a round trip in a run that may hold a hot key. A limit on the commit's timestamp makes slow mutations run again. The age of the newest stamp alone misses a pause of the server, after which old stamps arrive.
 - **Remains:** The estimate is behind by the latency from the oracle, and by a pause that stops the monotonic clock, as that of a virtual machine may. While timestamps stand still it is up to 2 s ahead, which only makes a job late.
-- **Tests:** `TestTimeEstimateIncludesAPauseAndFollowsAStandstill`, `TestOldSnapshotOnASlowServerMakesNoJobEarly`, `TestSlowServerClockMakesNoJobLate`.
+- **Tests:** `TestTimeEstimateIncludesAPauseAndFollowsAStandstill`, `TestOldSnapshotOnASlowServerMakesNoJobEarly`, `TestTimestampsThatAreAheadMakeNoJobEarly`.

@@ -25,15 +25,6 @@ func getTimeUntilDue(key []byte, at kv.Stamp) time.Duration {
 	return jobstore.GetDueTime(key).Sub(time.UnixMicro(int64(at.Timestamp)))
 }
 
-// getScanTime returns the time up to which jobs may be due. A slow clock of this server must not make them late.
-func (r *Runner) getScanTime() time.Time {
-	now := time.Now()
-	if estimate := time.UnixMicro(int64(r.Store.EstimateTime())); estimate.After(now) {
-		return estimate
-	}
-	return now
-}
-
 // boundedClock is the server's clock, less its lead beyond maxClockLead over a stamp, which follows a quorum of clocks.
 // A due time from a clock that is far ahead would stop its job on every server.
 type boundedClock struct {

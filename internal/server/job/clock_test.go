@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // slowClockHost has a wall clock that is behind that of the runners by lag.
@@ -52,17 +54,34 @@ func (s estimatingStore) EstimateTime() kv.Timestamp {
 	return kv.Timestamp(s.host.WallClock().UnixMicro())
 }
 
-func TestSlowServerClockMakesNoJobLate(t *testing.T) {
-	const serverLag = 2 * time.Minute
+// startJobWithTimestampsAhead starts a runner whose clock is behind the timestamps by lead, with a job that is due after delay by them.
+func startJobWithTimestampsAhead(f *fixture, lead, delay time.Duration) {
+	storageHost := slowClockHost{host.NewSystem(), -lead}
+	f.store = kvtest.NewStore(storageHost)
+	id := jobstore.NewID(storageHost.WallClock().Add(delay), uuid.New())
+	f.store.Write(jobstore.ListWrites(nil, &jobstore.Job{ID: id, State: jobstore.Pending, Function: "insert", Arguments: []byte(`"a"`)})[0])
+	f.startRunner(estimatingStore{f.store, storageHost})
+}
+
+// Timestamps are ahead of all clocks after a restart of the oracle.
+func TestTimestampsThatAreAheadMakeNoJobEarly(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		storageHost := slowClockHost{host.NewSystem(), -serverLag}
-		f.store = kvtest.NewStore(storageHost)
-		id := jobstore.NewID(storageHost.WallClock().Add(time.Second), uuid.New())
-		f.store.Write(jobstore.ListWrites(nil, &jobstore.Job{ID: id, State: jobstore.Pending, Function: "insert", Arguments: []byte(`"a"`)})[0])
-		f.startRunner(estimatingStore{f.store, storageHost})
-		time.Sleep(990 * time.Millisecond)
+		startJobWithTimestampsAhead(f, time.Second, time.Second)
+		time.Sleep(1990 * time.Millisecond)
 		require.Zero(f, f.countRows("a"))
 		time.Sleep(20 * time.Millisecond)
 		require.Equal(f, 1, f.countRows("a"))
 	})
+}
+
+// The server cannot tell this from TestTimestampsThatAreAheadMakeNoJobEarly.
+func TestKnownIssueSlowServerClockMakesJobsLate(t *testing.T) {
+	var violation error
+	runFixture(t, func(f *fixture) {
+		startJobWithTimestampsAhead(f, 2*time.Minute, time.Second)
+		if time.Sleep(10 * time.Second); f.countRows("a") == 0 {
+			violation = errors.New("the job has not run 9 s after its due time")
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

@@ -36,7 +36,7 @@ type guardLease struct {
 }
 
 func (r *Runner) suspectOverdueJobs() {
-	next := &suspicion{dueBefore: r.getScanTime()}
+	next := &suspicion{dueBefore: time.Now()}
 	next.remainingCount.Store(maxConcurrentCount)
 	r.suspicion.Store(next)
 }

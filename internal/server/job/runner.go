@@ -163,7 +163,7 @@ func (r *Runner) Run(ctx context.Context) {
 			delay = routeCheckInterval
 		}
 		if r.lowestKey != nil {
-			delay = min(delay, max(jobstore.GetDueTime(r.lowestKey).Sub(r.getScanTime()), time.Until(r.nextLook)))
+			delay = min(delay, max(time.Until(jobstore.GetDueTime(r.lowestKey)), time.Until(r.nextLook)))
 		}
 		if delay <= 0 {
 			if err := r.dispatchPage(ctx); err != nil {
@@ -198,7 +198,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize, IgnoresLocks: true}
 	// Each action that has ended leaves a tombstone at the end of its lease. A scan passes those only after a horizon without jobs.
 	if !bytes.Equal(r.lowestKey, r.lastHorizon) {
-		page.Span.End = jobstore.NewTimeBound(r.getScanTime().Add(scanHorizon))
+		page.Span.End = jobstore.NewTimeBound(time.Now().Add(scanHorizon))
 	}
 	isStandby := r.isStandby()
 	if isStandby {
@@ -217,7 +217,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
-		if r.lowestKey = key; jobstore.GetDueTime(key).After(r.getScanTime()) {
+		if r.lowestKey = key; time.Until(jobstore.GetDueTime(key)) > 0 {
 			return nil
 		}
 		if remaining := getTimeUntilDue(key, at); remaining > 0 {
@@ -249,7 +249,7 @@ func (r *Runner) tryTakeOver(key []byte, at kv.Stamp) bool {
 		// The jitter lets one standby take over before the others.
 		r.watchedKey, r.takeoverTime = key, now.Add(takeoverDelay+rand.N(takeoverDelay/2))
 	}
-	if remaining := r.takeoverTime.Sub(now); remaining > 0 && (r.getScanTime().Sub(jobstore.GetDueTime(key)) < takeoverDelay || r.hasHeartbeat(at)) {
+	if remaining := r.takeoverTime.Sub(now); remaining > 0 && (now.Sub(jobstore.GetDueTime(key)) < takeoverDelay || r.hasHeartbeat(at)) {
 		r.nextLook = now.Add(min(remaining, standbyLookInterval))
 		return false
 	}
@@ -303,12 +303,12 @@ func (r *Runner) recordOutcome(key []byte, wasLocked bool, result outcome, err e
 		r.lead.Store(max(r.lead.Load()-1, -maxLead))
 	default:
 		r.lead.Store(min(r.lead.Load()+1, maxLead))
-		if r.getScanTime().Sub(jobstore.GetDueTime(key)) >= takeoverDelay/2 {
+		if time.Since(jobstore.GetDueTime(key)) >= takeoverDelay/2 {
 			r.heartbeats.Do(func() { r.tasks.Go(r.writeHeartbeat) })
 		}
 	}
 	if result == outcomeCommitted || result == outcomeLeased {
-		r.delay.Observe(r.getScanTime().Sub(jobstore.GetDueTime(key)).Seconds())
+		r.delay.Observe(time.Since(jobstore.GetDueTime(key)).Seconds())
 	}
 	r.releaseClaim(key, result)
 }

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestOnlyTheDominantHeapIsOversized(t *testing.T) {
@@ -42,4 +45,26 @@ func TestOnlyTheDominantHeapIsOversized(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No other run can free memory meanwhile. See journal/bugs/oversized-heap-retries-forever.md.
+func TestKnownIssueOversizedHeapKeepsAFullProcessWaiting(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		limits := testLimits
+		limits.Budget = &MemoryBudget{LimitBytes: 1 << 30}
+		vm, function := loadFunction(t, limits, `export default () => new ArrayBuffer(30 << 20)`)
+		defer vm.Close()
+		startTime := time.Now()
+		require.Equal(t, ErrOversizedHeap, vm.Run(func() error {
+			_, err := vm.Call(function, Undefined)
+			require.NoError(t, err)
+			vm.awaitProcessMemory(func() bool { return false })
+			return nil
+		}))
+		if heldTime := time.Since(startTime); heldTime > 250*time.Millisecond {
+			violation = fmt.Errorf("the only large heap stayed for %v in a process without free memory", heldTime)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }
