@@ -4,6 +4,7 @@ Each file has one problem, the options with their measurements, and what failed.
 the [manual](../README.md#documentation) describes the present. [bugs/](bugs/README.md) has a note for each bug.
 
 - [Actions and variables](actions.md)
+- [Telling a long path from a queue](admission-base.md)
 - [Admission control on a subscription server](admission-control.md)
 - [Affinity keys](affinity.md)
 - [Aggregate indexes](aggregate-indexes.md)
@@ -72,6 +73,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [A server that takes over another's clients](mass-resume.md)
 - [Measuring the commit path without timed batches](measurements.md)
 - [One memory budget for each process](memory-budget.md)
+- [A guard that measures the whole process](memory-guard.md)
 - [The memory of writes, and what else grows with input](memory-of-writes.md)
 - [Merging regions](merges.md)
 - [A minimum interval for a subscription](min-interval.md)

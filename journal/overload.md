@@ -161,3 +161,21 @@ which must not let one slow server throttle the cluster.
 - **Turns among callers change the mix.** Dispatchers offer little, so all their postings commit: 1,811 of 106,000 mutations at 5x, where their share is 420. Postings and claims cause most of the re-runs that cannot be patched. See [the misses with TypeScript](#the-misses-with-typescript).
 - **Admission is local, and pushes are not.** A server that is collecting, or has less of the shared cores, still gets the pushes of all others' commits. Its pool is then late by about a second, which sets the push delay's p99, and at the start of an overload moves some clients.
 - The failure of a zone at the fleet's size, and 340,000 sockets, were not run again. The ten dials of a silence remain: a pause of 3 s costs five dials for each client, and an eighth of them left in one run.
+
+## After the measured base and the memory guard
+
+`fde08328` and `a63303d8` alternated on 32 idle EPYC cores, with three clusters at a time, as in the results above. The host took at most 4 s in a run, and no run had a violation.
+
+| | `fde08328` | `a63303d8` |
+|---|---|---|
+| Go, 2x: goodput a second; of the capacity | 5,940, 6,619, 6,903; 133, 137, 107% | 5,792, 6,112, 6,186; 124, 110, 108% |
+| Its lowest second | 83, 89, 86% | 78, 56, 56% |
+| Go, 5x | 5,523, 5,234, 6,461; 168, 105, 104% | 4,698, 5,860, 5,313; 92, 111, **83%** |
+| Its lowest second | 80, 60, 70% | 59, 50, 55% |
+| TypeScript, 5x | 2,608, 3,006, 3,299; **79**, 86, **76%** | 2,749, 3,077, 2,765; **78, 83, 67%** |
+| Its lowest second | 40, 44, 48% | 47, 56, 47% |
+| Reconnects in those nine runs | 3 | 2 |
+| `busy-reset-sockets` (0f0dd521): time to normal; slowest answer, s | **Over 30** twice, 11; 37, 76, 13 | **Over 30** twice, 9; 43, 63, 11 |
+
+**Go's goodput was lower in five of six pairs, by 2 to 18%, and so was its lowest second in all six.** The drains that [measure the base](admission-base.md) are the first suspect; no run separates them from the other changes.
+Twelve earlier runs of `overload --factors 2,5` reached my timeout of 215 s before their reports, with both builds.

@@ -6,6 +6,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An abandoned rebuild of the search indexes never started again](abandoned-rebuild-stays.md)
 - [Canceled uploads of the Go client starved its other calls](abandoned-uploads-starve-calls.md)
 - [An aborted call reports no effect, and another with its request id commits](abort-of-shared-request-id.md)
+- [An aborted mutation's optimistic update reached the next user](aborted-update-reaches-next-user.md)
 - [A call of an action wrote nothing, and nobody was told](action-call-is-lost-silently.md)
 - [An action dropped the rest of a callback that it had not awaited](action-drops-unawaited-callback.md)
 - [The replies of actions, and their growth, escaped the shares](action-memory-not-charged.md)
@@ -27,14 +28,18 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A burst of `authenticate` lines held gigabytes](authenticate-burst-memory.md)
 - [One user's `authenticate` lines stalled other users](authenticate-burst-stalls-others.md)
 - [Back failed a mutation from a visibilitychange listener](back-fails-listener-mutation.md)
+- [The first timestamps after an outage were from its start](backdated-timestamps-after-outage.md)
 - [A backfill followed the rows that writers appended](backfill-never-ends.md)
 - [A backfill could skip rows after an unknown outcome](backfill-resumes-after-wrong-run.md)
 - [A backup during the rewrite of a longer lifetime lacked rows](backup-during-extension-loses-rows.md)
 - [A continuous backup that started during an outage exited](backup-exits-during-outage.md)
 - [A cluster with many regions could not be backed up](backup-fails-with-many-regions.md)
+- [A backup restored into a cluster that misread its records](backup-lacks-cluster-version.md)
 - [`BigInt.asUintN` returned negative values](bigint-as-uint.md)
 - [A comparison of a negative bigint and a negative float was reversed](bigint-comparison.md)
 - [A function in a block assigned to a later `let`](block-function-before-let.md)
+- [A Go mutation that blocked stopped its function for all callers](blocked-go-mutation-stops-its-function.md)
+- [A Go query that blocked never ran again](blocked-go-query-never-runs-again.md)
 - [A storage operation that never returned blocked every mutation](blocked-storage-hang.md)
 - [Mutations of a server that reached only one storage node took up to 6 s](bridged-server-waits-for-relay.md)
 - [`count()` failed for 30 s after a build or an import](bulk-jobs-outpace-folds.md)
@@ -47,18 +52,20 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A cached page kept a user who had signed out](cached-page-keeps-user.md)
 - [After Back while offline, the pending list omitted stored mutations](cached-page-omits-pending.md)
 - [A cached page's last token undoes a sign-out](cached-token-undoes-sign-out.md)
-- [After an outage of its link, a client's calls wait for TCP's backoff (open)](calls-wait-for-tcp-backoff.md)
+- [After an outage of its link, a client's calls waited for TCP's backoff](calls-wait-for-tcp-backoff.md)
 - [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](cancels-postpone-job-takeover.md)
-- [A starting server needs the region of the catalog](catalog-region-blocks-new-servers.md)
+- [A starting server needed the majority of the catalog's region](catalog-region-blocks-new-servers.md)
 - [A catalog test waited for a feed update that never came](catalog-test-waits-for-feed.md)
 - [With cgo, a storage node exceeds its memory budget](cgo-exceeds-memory-budget.md)
+- [`readset changes` stayed on a failed server for two minutes](change-stream-stays-on-failed-server.md)
 - [A changed recurring job skipped the occurrence during a restart](changed-schedule-skips-occurrence.md)
 - [`chaos` put a majority in one zone, and then failed that zone](chaos-moves-a-majority-into-one-zone.md)
 - [Chromium delays WebSockets after an outage](chromium-delays-dials.md)
 - [A cleared storage dropped the queue of a running client](cleared-storage-drops-live-queue.md)
 - [The client altered arguments, and showed the wrong optimistic update](client-alters-arguments-and-updates.md)
 - [The client deleted stored mutations that had never run](client-deletes-unrun-mutations.md)
+- [Clients waited for 30 s on one server while others were idle](clients-wait-beside-idle-servers.md)
 - [A step of the storage clocks deleted the history of a continuous backup](clock-step-deletes-backups.md)
 - [A short step of the clocks expired every request](clock-step-expires-all-requests.md)
 - [No server took over a backfill after clocks were set back](clock-step-stalls-deploy-takeover.md)
@@ -71,6 +78,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Commands gave up before their timeout](commands-give-up-before-their-timeout.md)
 - [A commit during a run was late without a stale notice](commit-during-run-late-without-stale.md)
 - [A committed mutation was reported as rejected](committed-mutation-reported-rejected.md)
+- [One of two continuous backups that started together exited](concurrent-backups-exit.md)
 - [Two backups to one location both succeeded](concurrent-backups-overwrite.md)
 - [Two `cluster init` commands made two clusters](concurrent-init-splits-cluster.md)
 - [The confirmation of a restored mutation was not stored](confirmed-queue-deleted-without-locks.md)
@@ -80,6 +88,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A store that was copied after a downgrade was refused as corrupt](copy-after-rollback-refused.md)
 - [A copy waited for a decommissioned node](copy-waits-for-decommissioned-node.md)
 - [Mutations were refused after a wrong clock was corrected](corrected-clock-refused.md)
+- [After a server's clock was corrected, every mutation of its clients failed](corrected-server-clock-fails-mutations.md)
 - [The exit for a corrupt file did not name it](corrupt-log-not-named.md)
 - [A test of power losses deadlocked](crash-clone-deadlock.md)
 - [A stepped range of weekdays counted Sunday twice](cron-counts-sunday-twice.md)
@@ -116,6 +125,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A dial error outlasted the next delivery](dial-error-outlasts-delivery.md)
 - [Dials keep their own link congested](dials-congest-their-link.md)
 - [Dials after a silence kept handshakes slow for a minute](dials-outrun-handshakes.md)
+- [A restore for earlier servers left a pause that stopped actions at the next upgrade](dormant-pause-of-actions.md)
 - [A drain counted a voter whose disk had stalled](drain-counts-stalled-disk.md)
 - [A drain could cut off the last HTTP response](drain-cuts-last-response.md)
 - [Draining a leader removed the pins of its regions](drain-removes-pin.md)
@@ -125,6 +135,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A dropped index in a lost region delayed every deploy](dropped-index-delays-deploys.md)
 - [An earlier TypeScript deploy replaced a pending Go upgrade](earlier-deploy-ends-go-upgrade.md)
 - [A delayed deploy replaced a later one](earlier-deploy-replaces-later.md)
+- [An earlier clock step disabled the guard of lifetimes](earlier-step-disables-clock-guard.md)
 - [Many regions on busy cores caused an election storm](election-storm.md)
 - [An election waited for its backoff after lost votes](election-waits-after-lost-votes.md)
 - [`job cancel --failed --function ""` selected every failed job](empty-function-selects-all-jobs.md)
@@ -153,6 +164,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An export replaced a file that appeared while it ran](export-overwrites-without-force.md)
 - [An export beside a lost region held half of a wide transaction](export-splits-wide-transaction.md)
 - [A CSV export did not mark decimal text that a spreadsheet alters](export-unmarked-numbers.md)
+- [Rows that awaited a longer lifetime were removed if no server ran](extension-protection-expires.md)
 - [A client did not try the only healthy server after it lost its connection there](failback-omits-lost-server.md)
 - [`mobile-clients` counted the returns from earlier faults](failbacks-counted-as-reconnects.md)
 - [A server did not start while its identity provider was down](failed-discovery-ends-server.md)
@@ -160,6 +172,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`fetch` behaved as `net/http` does](fetch-had-go-defaults.md)
 - [A filter expression or a range silently dropped a condition](filter-ignored-condition.md)
 - [Filters that the check missed gave wrong rows](filter-operator-on-field.md)
+- [`||` on stored conditions, and a field name from data, selected wrong rows](filter-or-on-stored-conditions.md)
 - [A filter missed rows without a field named `constructor`](filter-reads-inherited-property.md)
 - [A request committed after its retry had got a final error](final-error-then-commit.md)
 - [A new paginated list waited for the reply to an optimistic mutation](first-page-waits-for-reply.md)
@@ -167,10 +180,12 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Import and export ignored the first signal while a pipe blocked](first-signal-ignored.md)
 - [Mutations are not stored while the first `getToken` hangs](first-token-delays-storing.md)
 - [One node with another cluster's disk captured servers](foreign-disk-captures-servers.md)
+- [A forwarded call waited for a dead server, and a forwarded action outlived its caller](forwarded-call-outlives-a-server.md)
 - [A frozen array was refused as a composite key](frozen-composite-key.md)
 - [A frozen tab blocked the mutations of other tabs](frozen-tab-blocks-mutations.md)
 - [Subscriptions that filled a connection got its mutations refused forever](full-connection-refuses-calls.md)
 - [A continuous backup whose location was full never removed its expired files](full-location-keeps-expired-files.md)
+- [A full storage blocked a mutation that had waited a day (partly open)](full-storage-blocks-old-mutation.md)
 - [With a full storage, a disconnect deleted a queue unsent](full-storage-disconnect-drops-queue.md)
 - [A full storage kept the last user after a sign-out](full-storage-keeps-last-user.md)
 - [On a full storage, a reload after a brief connection loses stored mutations](full-storage-reload-loses-queue.md)
@@ -194,6 +209,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A Go client with slow callbacks on a long path never recovered](go-recovery-batches-overlap.md)
 - [A Go upgrade could redefine a table of the TypeScript bundle](go-redefines-shared-table.md)
 - [A Go version that never ran could replace a later one](go-replaced-upgrade-returns.md)
+- [The Go client retried no call while a callback was blocked](go-retry-waits-for-callback.md)
 - [`--rollback` did not cancel a Go upgrade in progress](go-rollback-during-backfill.md)
 - [The documented rollback could not work for a Go app](go-rollback-order.md)
 - [A string type with only `UnmarshalText` was not decoded by it](go-text-unmarshaler-skipped.md)
@@ -209,6 +225,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A guarded read of `process.env` missed a variable that was set](guarded-read-missed-variable.md)
 - [A leader handed over to a follower that was behind](handover-to-lagging-follower.md)
 - [A leader with a stalled disk handed over to a replica that it had removed](handover-to-removed-replica.md)
+- [HAProxy held a request to a lost machine for 3 minutes](haproxy-waits-for-lost-machine.md)
 - [`HEAD /v1/subscribe` leaked a subscription](head-subscribe-leak.md)
 - [The header limit was reported in plain text](header-limit-plain-text.md)
 - [`status` was healthy right after a disk was erased](healthy-after-disk-replacement.md)
@@ -224,6 +241,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The goodput of a hot row collapsed under 1,200 writers](hot-key-collapses.md)
 - [Two hot regions can keep one leader while a store leads none](hot-leaders-local-optimum.md)
 - [Repeated writes to a large row ended the patching of its readers](hot-row-was-not-patched.md)
+- [A hot write delays its bystanders on the fleet (open)](hot-write-delays-bystanders.md)
 - [After a hotfix during a Go index build, no bundle could be deployed](hotfix-orphans-go-index.md)
 - [Code went live before an index whose name had a letter outside ASCII](hotfix-precedes-its-index.md)
 - [Hydration used the live connection state](hydration-uses-live-state.md)
@@ -251,8 +269,10 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An interrupted `region merge` kept two voters in one zone](interrupted-merge-pins-voters.md)
 - [A restore that was resumed after 10 minutes had lost its expired rows](interrupted-restore-removes-expired-rows.md)
 - [A time with the offset +24:00 was stored](invalid-time-offset-breaks-queries.md)
+- [A server that was cut off from storage accepted HTTP callers, and held them](isolated-server-holds-http-callers.md)
 - [The clients of an isolated zone moved late, beside the backlog of the outage](isolated-zone-moves-late.md)
 - [A chain of iterators overflowed the Go stack](iterator-chain-crash.md)
+- [A backlog of jobs kept the key of every due job](job-backlog-keeps-every-key.md)
 - [A job that was canceled during an unfinished restore ran](job-commands-during-restore.md)
 - [`job list` could not finish beside a lost region](job-list-stops-at-lock-in-doubt.md)
 - [A job ran while `isPast` of its due time was false](job-runs-before-its-time-is-past.md)
@@ -263,12 +283,16 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A token waited for a second fetch of a key that had arrived](known-key-refused.md)
 - [A labeled function caused a `SyntaxError`](labeled-function.md)
 - [A copy that missed a move waited for a deleted replica](lagging-copy-after-move-has-no-leader.md)
+- [A large call closes a connection that is full of subscriptions (open)](large-call-closes-full-connection.md)
+- [A large mutation on a slow link never commits (open)](large-commit-on-slow-link.md)
 - [Overlapping large commits kept a region from splitting](large-commits-prevent-split.md)
 - [Some large integers were stored as other integers](large-integer-rounded.md)
+- [Large queries got nearly all large mutations refused](large-queries-starve-large-mutations.md)
 - [One large stored mutation blocked its user's queue for good](large-record-blocks-queue.md)
 - [Concurrent large queries never ended on a slow link](large-replies-livelock.md)
 - [A result that was too large for a moment ended its subscription](large-result-ends-subscription.md)
 - [A mutation with too large a result had no rate limit](large-result-skipped-rate-limit.md)
+- [A mutation above the transaction limit had no rate limit](large-transaction-skipped-rate-limit.md)
 - [A large value on slow links caused elections](large-value-on-slow-link.md)
 - [A late batch undid writes after the import of an edited file](late-batch-undoes-next-import.md)
 - [A copy that started late waited for a discarded copy](late-copy-waits-for-discarded-copy.md)
@@ -282,6 +306,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Followers had no check of a leader on a live store](leader-without-progress.md)
 - [`mobile-clients` saturated the thread that delays its packets](link-model-saturates.md)
 - [A server whose link is slower than the feed does not catch up](link-slower-than-feed.md)
+- [A running continuous backup was reported as damaged](listing-misses-a-segment.md)
 - [`loadMore` postponed the stale mark of held-back pages](load-more-delays-stale.md)
 - [`loadMore` undid the update of a mutation in flight](load-more-drops-optimistic-update.md)
 - [`loadMore` restarted the server's stale timer](load-more-restarts-server-timer.md)
@@ -312,7 +337,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`Date` did not read a timestamp with a lowercase `t` or `z`](lowercase-timestamp.md)
 - [A damaged MANIFEST dropped flushed rows](manifest-bit-flip.md)
 - [Pages of the manual contradicted each other, and two bounds were missing](manual-contradicts-itself.md)
-- [A manual split below cluster version 10 is merged away later (open)](manual-split-below-merges.md)
+- [A manual split below cluster version 10 was merged away later](manual-split-below-merges.md)
 - [A mutation of 5,000 rows timed out while an aggregate index was built](markers-read-one-by-one.md)
 - [A replica that applied a merge during a snapshot kept rows without a region](merge-during-snapshot.md)
 - [`import --merge` failed halfway on a duplicate within its file](merge-import-writes-before-duplicate.md)
@@ -338,6 +363,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The client after `close()` overtook the stored queue](next-client-overtakes-queue.md)
 - [After a rolling restart, nginx refused WebSockets for minutes](nginx-marks-restarted-servers.md)
 - [The documented nginx ran an HTTP action twice](nginx-repeats-http-action.md)
+- [Behind the documented nginx, a lost machine cost half of all requests 60 s](nginx-waits-for-lost-machine.md)
 - [`Eq(nil)` missed the rows whose indexed map element was a nil pointer](nil-map-element-was-not-found.md)
 - [`NODE_ENV` was `development` in production](node-env-was-development.md)
 - [In Node, a group above 100 MiB never arrived](node-large-group-livelock.md)
@@ -361,6 +387,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The second Go upgrade checked no rows if an old server finished the first](old-server-disables-upgrade-check.md)
 - [A tab of 9c81c87 dropped a mutation that a newer tab had stored](old-tab-drops-new-record.md)
 - [A commit that arrived after a newer one was late without a stale notice](older-commit-loses-its-age.md)
+- [A mutation of the oldest rows of an expiring table never ended](oldest-expiring-row-never-commits.md)
 - [One user's calls had the mutations of all others refused](one-caller-stops-mutations.md)
 - [Every request waited for a relay that was down](only-relay-down.md)
 - [A pinned value from before an outage was shown as current](optimistic-pin-clears-stale.md)
@@ -371,13 +398,17 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An outdated store at a new address leaves a silent node behind](outdated-store-leaves-its-old-address.md)
 - [A token with an `nbf` of 1e19 was accepted](overflowing-not-before.md)
 - [In overload clients left healthy servers, and goodput fell to zero](overload-collapses.md)
+- [Goodput collapses when a limited link to storage is overloaded](overload-on-limited-link.md)
 - [In overload the most frequent function was starved](overload-starves-frequent-function.md)
+- [A heap that no longer fits was retried without end](oversized-heap-retries-forever.md)
 - [A result that could never fit made its client reconnect without end](oversized-reply-reconnects-forever.md)
+- [A result above 64 MiB fails only after all its reads](oversized-result-fails-late.md)
 - [Pages lost the focus, and two views of the dashboard misled](pages-lose-focus.md)
 - [The market and the dashboard reported outcomes that had not happened](pages-misreport-outcomes.md)
 - [`loadMore` in an outage cleared `isStale` and froze optimistic updates](paginated-load-more-state.md)
 - [A paginated list showed duplicates after its order flipped](pagination-order-change.md)
 - [A paginated list stayed failed after a deploy was rolled back](paginator-ends-after-rollback.md)
+- [Large calls took a server and its storage nodes beyond `--memory`](parts-exceed-memory-budget.md)
 - [A patch with a class instance wrote nothing](patch-ignores-getters.md)
 - [The delay of a re-run and the silence of its server add up](pause-adds-to-server-delay.md)
 - [A server of the current Go version exited with "a later deploy replaced this one"](paused-peer-exits-after-typescript-deploy.md)
@@ -394,7 +425,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The only client of an isolated server can stay for seconds if another server is isolated too](probe-repeats-isolated-server.md)
 - [Providers' keys were dropped for their metadata](provider-keys-dropped-for-metadata.md)
 - [Keys that were fetched over plain HTTP verified tokens](provider-keys-redirect-to-http.md)
-- [Behind a proxy, replies do not overtake and slow readers skip nothing (open)](proxy-buffers-delay-replies.md)
+- [Behind a proxy, replies did not overtake and slow readers skipped nothing](proxy-buffers-delay-replies.md)
 - [Behind a proxy, one anonymous client used up the limits of all](proxy-shared-one-rate-limit.md)
 - [Compilation took quadratic time](quadratic-compilation.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](query-gets-failure-of-older-run.md)
@@ -425,10 +456,12 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A refused `--rollback` let a plain restart replace a later Go version](refused-rollback-reorders-go-versions.md)
 - [A refused first Go upgrade from a97cea8 leaves no server](refused-upgrade-from-a97cea8-leaves-no-server.md)
 - [`region list` omitted regions without saying so](region-list-omits-regions.md)
+- [A subscription with a minimum interval was pushed early after a regrouping](regrouped-interval-pushed-early.md)
 - [After a reload, another user's first token did not cancel presumed mutations](reload-hides-other-users-token.md)
 - [The scenario `removed-leader` missed its setup in 1% of seeds](removed-leader-setup.md)
 - [A repair did not end under sustained writes](repair-never-ends-under-writes.md)
 - [A repair started again after its recipient restarted](repair-starts-again.md)
+- [A new call of a Go query got an old timeout after its row had been repaired](repaired-row-keeps-function-timeout.md)
 - [A repeated request was told "the action did not start" after the action had run](repeated-action-was-told-it-did-not-start.md)
 - [The advised repetition of `import --restart` undid writes](repeated-restart-undoes-writes.md)
 - [A repeated `restore --at` mixed two full backups](repeated-restore-mixes-full-backups.md)
@@ -436,10 +469,12 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The repetition of a failed sign-out removed a later sign-in](repeated-sign-out-removes-sign-in.md)
 - [Repeating an interrupted import from standard input duplicated rows](repeated-stdin-import.md)
 - [A TypeScript `replace` erased a field that a Go upgrade had added](replace-erased-undeclared-field.md)
+- [Replaced bundles took the memory of the next one](replaced-bundles-stay-in-memory.md)
 - [Replacing an expired derived id ran a mutation twice](replaced-derived-id-runs-twice.md)
 - [After Back, a stored mutation of the only user fails](replaced-get-token-fails-mutation.md)
 - [A replaced machine returned, and fought its successor](replaced-machine-returns.md)
 - [Replies kept a connection's updates from being sent](replies-starve-updates.md)
+- [A request id in the future blocked the restore of a log](request-ahead-blocks-restore.md)
 - [A region of request records never split by size](request-records-never-split.md)
 - [After an overload, slow calls blocked all other calls of their client](request-window-blocks-healthy-calls.md)
 - [A large reservation blocked rows that its mutation never touched](reservation-covers-unrelated-rows.md)
@@ -483,6 +518,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A second failure sent half of the clients to the fullest server, and their moves hung there](second-failover-fills-one-server.md)
 - [Queued mutations started after their token had expired](sequence-runs-after-expiry.md)
 - [Later mutations of a sequence committed after a malformed one](sequence-skips-malformed-mutation.md)
+- [One server's wrong clock made a job early, or hours late](server-clock-moves-jobs.md)
 - [One server's clock stopped a recurring job on all servers](server-clock-step-stops-recurring-jobs.md)
 - [A server that outlived a rollback of all stores answered from the discarded history](server-outlives-rollback.md)
 - [A listener inside `setAuth` acted as the previous user](set-auth-listener-old-identity.md)
@@ -493,6 +529,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A slow disk kept its leaderships after those of its peers had been slow](slow-disk-has-no-successor.md)
 - [A backlog of slow jobs outlasted its snapshots and leases](slow-job-backlog-outlasts-snapshots.md)
 - [Slow jobs on one row delay the writes of clients to it](slow-jobs-delay-writes.md)
+- [Commits took no relay around a slow link](slow-link-gets-no-relay.md)
 - [A large result on a slow link never arrived](slow-link-livelock.md)
 - [A server on a slow link kept its clients if they were one caller](slow-link-of-one-caller.md)
 - [On a slow path, old results stayed unmarked for up to 6 s longer](slow-path-delays-stale.md)
@@ -503,6 +540,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A slow server kept its event streams, and shed its other clients too late](slow-server-keeps-clients.md)
 - [Slow `Stale` callbacks delay the marks of other subscriptions (open)](slow-stale-callbacks-delay-marks.md)
 - [A slow storage let a new mutation overtake the stored queue](slow-storage-reorders-queue.md)
+- [Two slow voters of the system region delayed every timestamp](slow-system-voters.md)
 - [A small disk received replicas with under 2 GiB free](small-disk-has-no-reserve.md)
 - [A resumable snapshot never passed a key at which rows were appended](snapshot-follows-appended-rows.md)
 - [The soak run judged the disk while request records still grew](soak-keeps-request-records.md)
@@ -522,6 +560,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`status` did not say why an original and a copy formed no majority](status-hides-waiting-copy.md)
 - [A step of the clocks during a stop of all voters was followed (partly open)](step-during-stop-is-followed.md)
 - [A Go server that was stopped during a storage outage left the others paused](stop-during-outage-keeps-pause.md)
+- [The stopped clock of an app's tests moved with each call](stopped-clock-drifts.md)
 - [A stopped server made its Go version current](stopped-go-server-becomes-current.md)
 - [A Go version that was stopped before its proposal replaced a later one](stopped-go-version-replaces-later.md)
 - [Stopping one `--rollback` server in the first Go upgrade ended the other](stopped-peer-ends-rollback.md)
@@ -545,6 +584,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An IP address set a file's decimal separator](text-cell-sets-decimal-separator.md)
 - [Behind a throttled link, the stale mark came after 2.1 to 3.1 s](throttled-link-late-stale.md)
 - [A query that kept throwing kept the cause of its first failure](thrown-detail-was-outdated.md)
+- [`--at` omitted earlier commits while timestamps were ahead of the clocks](time-of-day-omits-commits.md)
 - [After an outage the database's time stayed behind, and functions trusted it](time-stays-behind.md)
 - [Times before 1970 differed from Node.js in 95 zones](time-zones-before-1970.md)
 - [A mutation that exceeded its time limit got `unavailable` on every retry](timed-out-mutation-retries-forever.md)
@@ -554,6 +594,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A token refresh restarted the wait for `stale`](token-refresh-delays-stale.md)
 - [Concurrent uploads never finished if their token expired](token-waits-behind-uploads.md)
 - [A secret from top-level code was the same in every cluster](top-level-secrets-were-fixed.md)
+- [A torn sector kept a store from opening](torn-sector.md)
 - [Totals were stored as rows](total-row-imported.md)
 - [An internal transaction did not recognize its own commit](transact-misses-own-commit.md)
 - [A transaction returned the result of its last run, and not of the run that committed](transaction-returns-result-of-last-run.md)
@@ -576,6 +617,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A mutation that was never sent expired](unsent-mutation-expires.md)
 - [A copy that only waited invalidated its original](unused-copy-invalidates-original.md)
 - [Updates behind a slow `Stale` or `Unchanged` callback counted as current](update-behind-stale-callback.md)
+- [The upgrade ended the change streams of a restored cluster](upgrade-ends-streams-of-restored-cluster.md)
 - [After an upgrade, one lost region blocked all mutations of a new server](upgrade-lost-region-blocks-mutations.md)
 - [A stored bundle that does not load blocked the whole database](upgrade-unloadable-bundle.md)
 - [`restore --verify-only` read only the newest state of an archive](verification-skips-older-files.md)
