@@ -7,7 +7,7 @@
 **Cause.** By the source of Go 1.26: in a `synctest` bubble, a timer that is already due runs on its caller, with the one race context of the bubble's timers. Two threads can use that context at once.
 
 **Fix.** Such timers wait a nanosecond, or are a `go` statement. A runtime that prints each such call listed them. That list missed the timers of channels, which run in `select`: the gateway's tests later crashed
-once in `runtime.(*timer).maybeRunChan`. The client's three such timers, 24,000 of those calls in all tests, now wait too. About 200 remain, nearly all of the ticker that renews a server's lease.
+once in `runtime.(*timer).maybeRunChan`. The client's three such timers, 24,000 of those calls in all tests, now wait too. About 200 remained, nearly all of the ticker that renews a server's lease. A later run crashed there, so that loop now waits too.
 
 **Cost.** None.
 

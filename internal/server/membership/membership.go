@@ -113,10 +113,9 @@ func (m *Member) GetView() *View { return m.view.Load() }
 // Run renews the lease with the result of describeServer until ctx ends, and then removes it. It ignores failures, which
 // only age a lease or the View.
 func (m *Member) Run(ctx context.Context, describeServer func() Lease) {
-	ticker := time.NewTicker(renewalInterval)
-	defer ticker.Stop()
 	var written Lease
 	for ctx.Err() == nil {
+		nextTime := time.Now().Add(renewalInterval)
 		expiredNames := m.readView(ctx)
 		own := describeServer()
 		own.Name, own.Timestamp = m.table.Name, m.table.Store.GetNewestStamp().Timestamp
@@ -124,7 +123,7 @@ func (m *Member) Run(ctx context.Context, describeServer func() Lease) {
 			written = own
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(max(time.Until(nextTime), time.Nanosecond)): // see journal/bugs/race-detector-crashes-on-due-timers.md
 		case <-ctx.Done():
 		}
 	}
