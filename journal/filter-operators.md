@@ -65,13 +65,37 @@ The first two need no flow graph: the compiler checks each such operator of the 
 | The same rule for `\|\|` on ranges, and for `&&` and `!` on stored conditions | Built, and undone: an independent test found `(depot && q.eq("depot", depot)) \|\| q`, `c && isCheap(q)` and `!c \|\| c` refused |
 | A string that names a field fails anywhere outside `q.or` | Built, and undone: `q.and(q.neq(role, "none"), ...)` then worked until a role equalled the name of a field |
 
+## Forms with one meaning
+
+An independent test found valid filters that these rules refused, some only for certain data. Each new rule accepts a form only if its two readings select the same rows, or one of them is useless.
+
+| Form | Rule |
+|---|---|
+| `a \|\| all`, `a \|\| q.eq(1, 1)`, `a \|\| matchAll(q)` | The flow graph follows variables with one assignment and functions with one result. It accepts `true`, and a builder's call on booleans and integers. As `q.or`, such a filter would be constant or equal `a` |
+| `by[view] \|\| fail()` | A known function that never returns has no condition to drop |
+| `a \|\| b \|\| true` | Each variable of the chain is checked as a single one is |
+| `Boolean(a \|\| b)`, `const hasAny = a \|\| b` | Accepted if every read of the result is a test |
+| `const field = fields[name] ?? null` | Accepted if the variable is tested, since `null` then stands for no expression. A mistake in this form equals `if (by.truck)`, which was not detected before either |
+| `q.eq(role, "admin")` without a field in the filter | Fails only at a row for which reading `role` as a path changes the comparison, and never if the two constants are equal. A mistake still fails at the first row that it should have selected or omitted |
+| A range in a named property | Followed as a computed property is |
+
+Rejected by argument: to apply the rule for names beside other fields too. `q.or(q.eq(search, ""), ...)` would then fail once `search` is "title" and a title is empty, which no test of an app would find.
+
 ## What remains
 
-- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
-- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): the twins of the first three rules, of which `condition || fallback` is the common one; and a range that reaches the `return` only through a helper or a named property.
-  An independent test found that some of these fail only for some arguments, so they can pass an app's tests. `q.eq(role, "admin")` works until `role` equals a field's name, also beside a second `.filter`.
-  `(depot && isNorth(q)) || fallback` works while `depot` is empty, and `field ?? null` until a row lacks the field.
-  Others have only one meaning, which the rules do not recognize: `|| q.eq(1, 1)`, `|| all` with `const all = true` or `q.and()`, `by[view] || fail()`, `a || b || true` with a falsy `b`, `Boolean(a || b) ? ...`,
-  and `fields[name] ?? null` before a test of the result. 7038974d selects the right rows for all of these. No fix for them has been tried.
+No exact rule is left for either list. Each entry has a twin with the opposite intent that makes the same calls with the same values, and whose code differs only in names:
 
-Eight cases of `TestPredicateMayTestWhetherItHasAnExpression` were such twins. They now have the unambiguous spelling, and their forms have moved to the second test.
+| Mistake | Valid twin |
+|---|---|
+| `q.and(q.eq(args.name, args.value), c)` | `q.and(q.eq(user.id, ownerId), c)` |
+| `q.eq(args.name, "south")`, with a row whose depot is "south" | `q.eq(user.role, "south")` for the role "depot" |
+| `by.a && by.b`, meant as `q.and`, with `by.a` used elsewhere | `north && isCheap(q)`, meant as "if there is such a condition" |
+| `coalesce(q.field("truck"), q.field("depot"))` | `findTruck(q) ?? q.field("depot")` in a helper |
+| `by.a \|\| by.b` | `byName[view] \|\| byName.open` |
+
+- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
+- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): `condition || fallback` with a fallback that depends on the row or the call, which works while the condition is absent; `field ?? literal` at a row
+  without the field; the second twin above; and a range that reaches the `return` only through a helper.
+
+The types separate only one pair. A name whose type is a union of paths cannot be compared with a `string`, which `test/types/inference.ts` checks; one of type `string` looks like any other string.
+TypeScript allows a test of every type but `void`, and a condition of that type would make `undefined` a valid operand. The lint rule `no-unnecessary-condition` of typescript-eslint is meant for operators whose operand is never absent; it was not tried on these forms.

@@ -16,6 +16,7 @@ import (
 func selectRows(t *testing.T, selections ...string) (results []string) {
 	const arguments = `{"yes": true, "no": false, "name": "depot", "value": "north"}`
 	source := `const isNorth = (q) => q.eq(q.field("depot"), "north"), isCheap = (q) => q.lt(q.field("rate"), 2);
+		var MATCH_ALL = true;
 		const findTruck = (q, isChosen) => isChosen ? q.field("truck") : undefined;
 		function chooseCondition(q, isFirst) { if (isFirst) return isNorth(q); else return isCheap(q); }
 		export const seed = mutation(({ db }) => Promise.all([["a", "north", 1], ["b", "north", 2, "t1"], ["c", "south", 1]]
@@ -174,6 +175,66 @@ func TestExpressionWithOneMeaningIsAccepted(t *testing.T) {
 	})
 }
 
+func TestDefaultThatIsConstantOrOnlyTestedIsAccepted(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => (value && isNorth(q)) || q.eq(1, 1))`, `"ab"`},
+		{`filter((q) => (yes && isNorth(q)) || q.eq(true, true))`, `"ab"`},
+		{`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`, `"ab"`},
+		{`filter((q) => { const all = q.and(); return (yes && isNorth(q)) || all })`, `"ab"`},
+		{`filter((q) => { const by = { north: isNorth(q) }, fail = () => { throw new Error("unknown view") }; return by[value] || fail() })`, `"ab"`},
+		{`filter((q) => { const a = yes && isNorth(q), b = no && isCheap(q); return a && b ? q.and(a, b) : a || b || true })`, `"ab"`},
+		{`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q); return Boolean(a || b) ? q.and(a, b) : true })`, `"a"`},
+		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), by = { cheap: north.lt("rate", 2) }; return no ? by.cheap : north })`, `"ab"`},
+		{`filter((q) => { const by = { north: q.field("truck") }, field = by[value] ?? null; return field ? q.eq(field, "t1") : true })`, `"b"`},
+		{`filter((q) => { const field = (yes && q.field("truck")) || null; return field ? q.eq(field, "t1") : true })`, `"b"`},
+		{`filter((q) => (value && isNorth(q)) || MATCH_ALL)`, `"ab"`},
+		{`filter((q) => { const matchAll = (builder) => builder.and(true); return (value && isNorth(q)) || matchAll(q) })`, `"ab"`},
+		{`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q), hasAny = a || b; return hasAny ? q.and(a, b) : true })`, `"a"`},
+		{`filter((q) => { const field = findTruck(q, yes) ?? null; return field === null ? true : q.eq(field, "t1") })`, `"b"`},
+		{`filter((q) => { function fail() { throw new Error("unknown field") } return q.eq(findTruck(q, yes) || fail(), "t1") })`, `"b"`},
+	})
+}
+
+func TestAlternativeThatResemblesAConstantFailsTheRun(t *testing.T) {
+	const conditionRefusal, fieldRefusal = "cannot read a condition", "cannot read q.field()"
+	const stored = `const by = { a: isNorth(q), b: isCheap(q), truck: q.field("truck") }; `
+	cases := [][2]string{
+		{`const isAdmin = yes; return by.a || isAdmin`, conditionRefusal},
+		{`const isAdmin = yes ? true : false; return by.a || isAdmin`, conditionRefusal},
+		{`let isAdmin; if (yes) isAdmin = true; return by.a || isAdmin`, conditionRefusal},
+		{`var isAdmin; if (yes) isAdmin = true; return by.a || isAdmin`, conditionRefusal},
+		{`const isAdmin = () => { if (yes) return true }; return by.a || isAdmin()`, conditionRefusal},
+		{`const getCheap = () => { if (yes) return by.b; throw new Error("unknown view") }; return by.a || getCheap()`, conditionRefusal},
+		{`return by.a || (yes && true)`, conditionRefusal},
+		{`return by.a || q.eq(value, "north")`, conditionRefusal},
+		{`return by.a || q.eq("depot", "south")`, conditionRefusal},
+		{`return by.a || q.eq(yes ? 1 : 0, 1)`, conditionRefusal},
+		{`return by.a || q.and(...[by.b])`, conditionRefusal},
+		{`return by.a || by.b || q.eq(1, 1)`, conditionRefusal},
+		{`const cheap = by.b; return by.a || no || cheap || true`, conditionRefusal},
+		{`const any = by.a || by.b; return any ? any : true`, conditionRefusal},
+		{`const any = by.a || by.b, getAny = () => any; return any && getAny()`, conditionRefusal},
+		{`const Boolean = (condition) => condition; return Boolean(by.a || by.b)`, conditionRefusal},
+		{`const truck = by.truck ?? null; return q.eq(truck, null)`, fieldRefusal},
+		{`const truck = by.truck ?? ""; return truck ? q.eq(truck, "") : true`, fieldRefusal},
+	}
+	for index := range cases {
+		cases[index][0] = `filter((q) => { ` + stored + cases[index][0] + ` })`
+	}
+	checkSelections(t, cases)
+}
+
+// The name is "depot", and no row has one of these constants in that field.
+func TestConstantThatEqualsTheNameOfAFieldIsAccepted(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => q.neq(name, "selected"))`, `"abc"`},
+		{`filter((q) => q.neq(["depot"][0], "selected"))`, `"abc"`},
+		{`filter((q) => q.eq(name, "admin"))`, `""`},
+		{`filter((q) => q.eq(name, "depot")).filter((q) => isNorth(q))`, `"ab"`},
+		{`filter((q) => (no ? isNorth(q) : q.eq(name, name)))`, `"abc"`},
+	})
+}
+
 func TestCheckedLogicalOperatorsKeepTheirResults(t *testing.T) {
 	app := newTestApp(t, `class Box { constructor(value) { this.value = value } }
 		function* listValues(box) { try { for (const each of [box]) yield each && (yield each.value) } finally { yield "end" } }
@@ -201,40 +262,24 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 	}
 }
 
-// Each resembles a mistake that the tests above refuse. Some have only one meaning, which the rules do not recognize.
+// Each resembles a mistake that the tests above refuse.
 func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
-	require.Equal(t, []string{`""`, `"abc"`}, selectRows(t, `filter((q) => q.eq(value, "admin"))`, `filter((q) => (no && isNorth(q)) || q.eq(1, 1))`), "other arguments")
 	expectedResults := map[string]string{
 		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:     `"ab"`,
 		`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:      `"ab"`,
 		`filter((q) => { const byName = { depot: isNorth(q), rate: isCheap(q) }; return byName[name] || byName.rate })`: `"ab"`,
 		`filter((q) => q.eq(findTruck(q, yes) || q.field("depot"), undefined))`:                                         `"ac"`,
 		`filter((q) => q.neq(q.field("depot"), (yes ? q.field("truck") : undefined) ?? "north"))`:                       `"abc"`,
-		`filter((q) => q.neq(name, "selected"))`:                                                                        `"abc"`,
 
-		// Other spellings of the same defaults and comparison.
+		// Other spellings of the same defaults.
 		`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:                                        `"ab"`,
 		`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`: `"ac"`,
-		`filter((q) => q.neq(["depot"][0], "selected"))`:                                                                                           `"abc"`,
 
-		// These fail only for some arguments: name equals the name of a field, and value is not empty.
-		`filter((q) => q.eq(name, "admin"))`:                           `""`,
-		`filter((q) => q.eq(name, "depot")).filter((q) => isNorth(q))`: `"ab"`,
-		`filter((q) => (no ? isNorth(q) : q.eq(name, name)))`:          `"abc"`,
-		`filter((q) => (value && isNorth(q)) || q.eq(1, 1))`:           `"ab"`,
+		// The string names a field, and a row has the other constant in that field.
+		`filter((q) => q.eq(name, "south"))`: `""`,
 
-		// These have only one meaning.
-		`filter((q) => (yes && isNorth(q)) || q.eq(true, true))`:                                                                                    `"ab"`,
-		`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`:                                                                    `"ab"`,
-		`filter((q) => { const all = q.and(); return (yes && isNorth(q)) || all })`:                                                                 `"ab"`,
-		`filter((q) => { const by = { north: isNorth(q) }, fail = () => { throw new Error("unknown view") }; return by[value] || fail() })`:         `"ab"`,
-		`filter((q) => { const a = yes && isNorth(q), b = no && isCheap(q); return a && b ? q.and(a, b) : a || b || true })`:                        `"ab"`,
-		`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q); return Boolean(a || b) ? q.and(a, b) : true })`:                        `"a"`,
-		`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), by = { cheap: north.lt("rate", 2) }; return no ? by.cheap : north })`: `"ab"`,
-
-		// These have only one meaning, and fail at the first row without a truck.
-		`filter((q) => { const by = { north: q.field("truck") }, field = by[value] ?? null; return field ? q.eq(field, "t1") : true })`: `"b"`,
-		`filter((q) => { const field = (yes && q.field("truck")) || null; return field ? q.eq(field, "t1") : true })`:                   `"b"`,
+		// The range reaches the return through a helper.
+		`withIndex("by_depot", (q) => { const pick = (...ranges) => ranges.at(-1), north = q.eq("depot", "north"); return pick(north.lt("rate", 2), north) })`: `"ab"`,
 	}
 	selections := slices.Sorted(maps.Keys(expectedResults))
 	for index, result := range selectRows(t, selections...) {

@@ -40,7 +40,10 @@ func findLabels(code []instruction) map[label]int {
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
 func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef, supportsBigInt bool) bool {
-	output := assembler{vm: vm, parser: parser, supportsBigInt: supportsBigInt, operandUses: vm.findOperandUses(root)}
+	output := assembler{vm: vm, parser: parser, supportsBigInt: supportsBigInt, operands: vm.analyzeOperands(root)}
+	if output.operands != nil {
+		output.operandUses = output.operands.findUses()
+	}
 	output.correctFunction(root)
 	engine.Xjs_free(vm.tls, vm.context, output.sourceCopy)
 	return !output.hasFailed
@@ -57,6 +60,7 @@ type assembler struct {
 	hasFailed bool          // with a pending exception
 
 	supportsBigInt bool
+	operands       *operandAnalysis // nil without an OperandCheck
 	operandUses    map[*engine.TJSFunctionDef]map[int]OperandUse
 	parsedBodies   []parsedBody // not yet erased, in the order of their parses
 	sourceCopy     uintptr      // the input of parser once eraseNestedBodies has changed it, or 0
@@ -90,7 +94,7 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 		a.rewriteFunction(groupCopies)
 		a.rewriteFunction(rewriteLiterals)
 	}
-	if a.vm.checkOperand != nil && a.hasOpcode[engine.EOP_dup] {
+	if a.operands != nil && a.hasOpcode[engine.EOP_dup] {
 		a.rewriteFunction(insertLogicalChecks) // after rewriteLiterals, whose patterns it would divide
 	}
 	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {

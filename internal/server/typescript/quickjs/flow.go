@@ -15,13 +15,14 @@ type nodeType uint8
 const (
 	unknownNode   nodeType = iota
 	booleanNode            // a literal
+	integerNode            // a literal
 	functionNode           // a literal
 	memberNode             // the property name of subject
 	callNode               // a call of subject with arguments
 	unionNode              // any of sources: a variable, the results of a function, or the value at a label
 	listNode               // an array literal, whose elements are sources
 	parameterNode          // any of sources, or what a caller passes
-	elementNode            // a computed property of subject
+	elementNode            // a computed property of subject, or any property of an object literal
 	objectNode             // an object literal, whose values are arguments
 )
 
@@ -34,9 +35,31 @@ type flowNode struct {
 	sources   []*flowNode
 	function  *flowFunction       // of a functionNode
 	position  instructionPosition // of a callNode
+	hasSpread bool                // of a callNode, whose arguments are then unknown
+	isTrue    bool                // of a booleanNode
+	variableUses
 
 	origins origins // see operands.go
 	targets []*flowNode
+}
+
+// variableUses is what the code does with a variable.
+type variableUses struct {
+	isTested        bool // a read is only tested, or compared with null
+	isKept          bool // a read is neither
+	mayBeUnassigned bool // a function assigns to it outside a declaration of let or const
+}
+
+// flowLabel is what surrounds a label, which may be the end of a logicalOperator.
+type flowLabel struct {
+	lastOperand *flowNode // the top of the stack after the preceding instruction, or nil if that jumps
+	variable    *flowNode // to which the next instruction assigns, or nil
+	isConverted bool      // the next instruction is a call of Boolean
+}
+
+type labelKey struct {
+	definition *engine.TJSFunctionDef
+	label      label
 }
 
 type flowFunction struct {
@@ -71,11 +94,15 @@ type flowGraph struct {
 	sites      []operandSite
 	functions  map[*engine.TJSFunctionDef]*flowFunction
 	variables  map[variableKey]*flowNode
-	code       []instruction // of the function that is being traced
+	labels     map[labelKey]*flowLabel // those that end a logicalOperator
+	// booleanFunction is the global variable Boolean.
+	booleanFunction *flowNode
+	code            []instruction // of the function that is being traced
 }
 
-func newFlowGraph(root *engine.TJSFunctionDef, isFollowed func(name engine.TJSAtom) bool) *flowGraph {
+func newFlowGraph(root *engine.TJSFunctionDef, booleanName engine.TJSAtom, isFollowed func(name engine.TJSAtom) bool) *flowGraph {
 	g := &flowGraph{unknown: &flowNode{}, isFollowed: isFollowed, functions: map[*engine.TJSFunctionDef]*flowFunction{}, variables: map[variableKey]*flowNode{}}
+	g.labels, g.booleanFunction = map[labelKey]*flowLabel{}, g.addNode(flowNode{nodeType: functionNode, name: booleanName})
 	definitions := slices.AppendSeq([]*engine.TJSFunctionDef{root}, listDescendants(root))
 	for _, definition := range definitions {
 		function := &flowFunction{results: g.addNode(flowNode{nodeType: unionNode})}
@@ -106,6 +133,9 @@ type flowTracer struct {
 	stack         []*flowNode
 	isUnreachable bool
 	labelStacks   map[label][]*flowNode
+	labelIndexes  map[label]int
+	// endedLabel is the end of a logicalOperator whose result is on top of the stack, or nil.
+	endedLabel *flowLabel
 }
 
 func (t *flowTracer) declareVariables() {
@@ -146,6 +176,9 @@ func (t *flowTracer) findVariable(name engine.TJSAtom, scope int32) *flowNode {
 		if definition.Fis_func_expr != 0 && definition.Ffunc_name == name {
 			return t.functions[definition].literal
 		}
+	}
+	if name == t.booleanFunction.name {
+		return t.booleanFunction
 	}
 	return t.unknown
 }
@@ -212,6 +245,22 @@ func (t *flowTracer) enterLabel(target label, hasBackwardJump bool) {
 	t.stack, t.isUnreachable = slices.Clone(joined), !hasJump && !hasBackwardJump
 }
 
+func (t *flowTracer) recordLastOperand(target label) {
+	t.endedLabel = nil
+	if end := t.labels[labelKey{t.definition, target}]; end != nil && !t.isUnreachable && len(t.stack) > 0 {
+		end.lastOperand, t.endedLabel = t.stack[len(t.stack)-1], end
+	}
+}
+
+// recordRead takes the index of the instruction that follows a read of variable.
+func (t *flowTracer) recordRead(variable *flowNode, nextIndex int) {
+	if isOnlyTested(t.code, nextIndex, t.labelIndexes) || isComparedWithNull(t.code, nextIndex) {
+		variable.isTested = true
+	} else {
+		variable.isKept = true
+	}
+}
+
 func isJump(opcode byte) bool {
 	return opcode == engine.EOP_goto || isConditionalJump(opcode)
 }
@@ -220,6 +269,7 @@ func (t *flowTracer) traceInstructions() {
 	t.code = slices.AppendSeq(t.code[:0], listInstructions(t.definition))
 	code := t.code
 	labelIndexes, hasBackwardJump := findLabels(code), map[label]bool{}
+	t.labelIndexes = labelIndexes
 	for index, current := range code {
 		if isJump(current.getOpcode()) && labelIndexes[current.getLabel()] < index {
 			hasBackwardJump[current.getLabel()] = true
@@ -229,16 +279,21 @@ func (t *flowTracer) traceInstructions() {
 		opcode := current.getOpcode()
 		position := instructionPosition{t.definition, index}
 		site := operandSite{instructionPosition: position, opcode: opcode}
-		if _, exists := findLogicalOperator(code, max(index-1, 0), labelIndexes); exists && index > 0 {
+		if operator, exists := findLogicalOperator(code, max(index-1, 0), labelIndexes); exists && index > 0 {
 			site.index, site.isLogical = index-1, true
+			t.labels[labelKey{t.definition, code[operator.endIndex].getLabel()}] = &flowLabel{}
 		}
 		switch {
 		case opcode == engine.EOP_label:
+			t.recordLastOperand(current.getLabel())
 			t.enterLabel(current.getLabel(), hasBackwardJump[current.getLabel()])
 		case t.isUnreachable:
 			continue
 		case !t.traceSite(site):
 			t.traceValue(current, position)
+		}
+		if opcode != engine.EOP_label && opcode != engine.EOP_line_num {
+			t.endedLabel = nil
 		}
 		if isJump(opcode) && labelIndexes[current.getLabel()] < index {
 			t.jumpBack(current.getLabel())
@@ -287,14 +342,24 @@ func (t *flowTracer) traceValue(current instruction, position instructionPositio
 		top := t.pop()
 		t.push(top, top)
 	case engine.EOP_push_true, engine.EOP_push_false:
-		t.push(t.addNode(flowNode{nodeType: booleanNode}))
+		t.push(t.addNode(flowNode{nodeType: booleanNode, isTrue: opcode == engine.EOP_push_true}))
+	case engine.EOP_push_i32:
+		t.push(t.addNode(flowNode{nodeType: integerNode}))
 	case engine.EOP_fclosure:
 		t.push(t.children[int32(binary.NativeEndian.Uint32(current[1:]))])
 	case engine.EOP_scope_get_var:
-		t.push(getVariable(5))
+		variable := getVariable(5)
+		t.recordRead(variable, position.index+1)
+		t.push(variable)
 	case engine.EOP_scope_put_var, engine.EOP_scope_put_var_init:
-		t.assign(getVariable(5), t.pop())
+		variable := getVariable(5)
+		variable.mayBeUnassigned = variable.mayBeUnassigned || opcode == engine.EOP_scope_put_var && t.definition.Fparent != 0
+		if t.endedLabel != nil && variable.nodeType == unionNode {
+			t.endedLabel.variable = variable
+		}
+		t.assign(variable, t.pop())
 	case engine.EOP_scope_make_ref: // a later instruction assigns to it
+		getVariable(9).isKept = true
 		t.assign(getVariable(9), t.unknown)
 		t.push(t.unknown, t.unknown)
 	case engine.EOP_get_arg:
@@ -308,6 +373,8 @@ func (t *flowTracer) traceValue(current instruction, position instructionPositio
 		}
 		if t.isFollowed(current.getAtom()) {
 			member = t.addNode(flowNode{nodeType: memberNode, name: current.getAtom(), subject: subject})
+		} else if len(subject.sources) == 1 && subject.sources[0].nodeType == objectNode {
+			member = t.addNode(flowNode{nodeType: elementNode, subject: subject})
 		}
 		t.push(member)
 	case engine.EOP_call, engine.EOP_call_method:
@@ -316,9 +383,12 @@ func (t *flowTracer) traceValue(current instruction, position instructionPositio
 		if opcode == engine.EOP_call_method {
 			t.pop()
 		}
+		if t.endedLabel != nil && callee == t.booleanFunction {
+			t.endedLabel.isConverted = true
+		}
 		t.push(t.addNode(flowNode{nodeType: callNode, subject: callee, arguments: arguments, position: position}))
 	case engine.EOP_apply: // a call with a spread argument
-		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popValues(3)[0], position: position}))
+		t.push(t.addNode(flowNode{nodeType: callNode, subject: t.popValues(3)[0], position: position, hasSpread: true}))
 	case engine.EOP_perm3: // precedes the apply of a method
 		operands := t.popValues(3)
 		t.push(operands[1], operands[0], operands[2])
@@ -330,7 +400,7 @@ func (t *flowTracer) traceValue(current instruction, position instructionPositio
 		value, object := t.pop(), t.pop()
 		if object.nodeType != objectNode {
 			object = t.unknown
-		} else if value != t.unknown {
+		} else if value != t.unknown && value.nodeType != integerNode {
 			object.arguments = append(object.arguments, value)
 		}
 		t.push(object)

@@ -1,12 +1,13 @@
 package quickjs
 
 import (
+	"cmp"
 	"slices"
 
 	engine "modernc.org/libquickjs"
 )
 
-// This file adds the calls of the OperandCheck that do not depend on where an operand comes from. They are at each || and ??
+// This file adds the calls of the OperandCheck that do not depend on where the left operand comes from. They are at each || and ??
 // whose result is kept as a value, since such an operator drops one of two builders' results wherever they were stored.
 
 // logicalOperator is one short circuit in the parser's code: dup, a conditional jump to the end, drop, and the right operand.
@@ -67,6 +68,54 @@ func isOnlyTested(code []instruction, index int, labelIndexes map[label]int) boo
 	return false
 }
 
+// isComparedWithNull reports whether the value on top of the stack at code[index] is the left operand of == null or the like.
+func isComparedWithNull(code []instruction, index int) bool {
+	if index = skipLineNumbers(code, index); index == len(code) || code[index].getOpcode() != engine.EOP_null {
+		return false
+	}
+	index = skipLineNumbers(code, index+1)
+	return index < len(code) && engine.EOP_eq <= code[index].getOpcode() && code[index].getOpcode() <= engine.EOP_strict_neq
+}
+
+func skipLineNumbers(code []instruction, index int) int {
+	for index < len(code) && code[index].getOpcode() == engine.EOP_line_num {
+		index++
+	}
+	return index
+}
+
+// resolveConstant follows variables that always have their single assignment, and calls of functions with a single result.
+// It returns nil for a call that never returns.
+func (a *operandAnalysis) resolveConstant(node *flowNode) *flowNode {
+	const maxStepCount = 16 // ends a cycle
+	for range maxStepCount {
+		if node.nodeType == unionNode && len(node.sources) == 1 && !node.mayBeUnassigned {
+			node = node.sources[0]
+			continue
+		}
+		if node.nodeType != callNode || a.resolveNode(node.subject).function == nil {
+			return node
+		}
+		if node = a.resolveNode(node.subject).function.results; len(node.sources) == 0 {
+			return nil
+		}
+	}
+	return a.unknown
+}
+
+// isConstantCondition reports whether node is true, or a builder's result that is the same in every run, such as q.eq(1, 1).
+// A string may be meant as a path, and a method with one number, such as amount.gt(1), reads its receiver.
+func (a *operandAnalysis) isConstantCondition(node *flowNode) bool {
+	if !isBuilderCall(node) {
+		return node.isTrue
+	}
+	isVariable := func(argument *flowNode) bool {
+		value := a.resolveConstant(argument)
+		return value == nil || value.nodeType != booleanNode && (value.nodeType != integerNode || len(node.arguments) == 1)
+	}
+	return !node.hasSpread && !slices.ContainsFunc(node.arguments, isVariable)
+}
+
 // isConstantCall reports whether code calls a builder method of a variable without arguments, as in q.and().
 func (vm *VM) isConstantCall(code []instruction) bool {
 	return len(code) == 3 && code[0].getOpcode() == engine.EOP_scope_get_var && code[1].getOpcode() == engine.EOP_get_field2 &&
@@ -93,23 +142,77 @@ func insertLogicalChecks(output *assembler, code []instruction) {
 	for index, current := range code {
 		operator, exists := findLogicalOperator(code, index, labelIndexes)
 		if exists && operator.opcode != engine.EOP_if_false && !pushesBoolean(code[max(index-1, 0)].getOpcode()) && !isOnlyTested(code, operator.endIndex, labelIndexes) {
-			right := listRightOperand(code, operator)
-			isConstant := right != nil && (isLiteral(right) || output.vm.isConstantCall(right))
-			switch {
-			case operator.opcode == engine.EOP_is_undefined_or_null:
-				if isConstant {
-					output.emitOperandCheck(UseInDefault)
-				}
-			case isConstant:
-				output.emitOperandCheck(UseInOrWithLiteral)
-			case len(right) == 1 && right[0].getOpcode() == engine.EOP_scope_get_var:
-				output.emitVariableCheck(right[0])
-			default:
-				output.emitOperandCheck(UseInOr)
-			}
+			output.emitLogicalChecks(code, operator, labelIndexes)
 		}
 		output.copyInstruction(current)
 	}
+}
+
+// emitLogicalChecks precedes a || or ?? whose result is not tested at once.
+func (a *assembler) emitLogicalChecks(code []instruction, operator logicalOperator, labelIndexes map[label]int) {
+	end := cmp.Or(a.operands.labels[labelKey{a.function, code[operator.endIndex].getLabel()}], &flowLabel{})
+	if end.isConverted || end.variable != nil && end.variable.isTested && !end.variable.isKept {
+		return
+	}
+	variables, last := splitVariables(code, operator, labelIndexes)
+	right := listRightOperand(code, last)
+	isConstant := right != nil && (isLiteral(right) || a.vm.isConstantCall(right))
+	// In `field = fields[name] ?? null` before a test of field, null stands for the absence of an expression.
+	isAbsence := isConstant && isAbsenceLiteral(right) && end.variable != nil && end.variable.isTested
+	if operator.opcode == engine.EOP_is_undefined_or_null {
+		if isConstant && !isAbsence {
+			a.emitOperandCheck(UseInDefault)
+		}
+		return
+	}
+	lastOperand := a.operands.unknown
+	if end.lastOperand != nil && !hasLaterOperand(code, last, labelIndexes) {
+		lastOperand = a.operands.resolveConstant(end.lastOperand)
+	}
+	switch {
+	case isAbsence || lastOperand == nil:
+	case isConstant || a.operands.isConstantCondition(lastOperand):
+		a.emitOperandCheck(UseInOrWithLiteral)
+	case len(right) == 1 && right[0].getOpcode() == engine.EOP_scope_get_var:
+		variables = append(variables, right[0])
+	default:
+		a.emitOperandCheck(UseInOr)
+		return
+	}
+	for _, read := range variables {
+		a.emitVariableCheck(read)
+	}
+}
+
+func isAbsenceLiteral(code []instruction) bool {
+	return len(code) > 0 && slices.Contains([]byte{engine.EOP_null, engine.EOP_undefined, engine.EOP_push_false}, code[len(code)-1].getOpcode())
+}
+
+// splitVariables returns the reads of b and c in `a || b || c || rest`, and the operator before rest. All have one label.
+func splitVariables(code []instruction, operator logicalOperator, labelIndexes map[label]int) (reads []instruction, last logicalOperator) {
+	const maxVariableCount = 4 // each operator of the chain checks all later variables
+	for len(reads) < maxVariableCount && operator.opcode == engine.EOP_if_true {
+		index := skipLineNumbers(code, operator.dropIndex+1)
+		if code[index].getOpcode() != engine.EOP_scope_get_var {
+			break
+		}
+		next, exists := findLogicalOperator(code, skipLineNumbers(code, index+1), labelIndexes)
+		if !exists || next.endIndex != operator.endIndex {
+			break
+		}
+		reads, operator = append(reads, code[index]), next
+	}
+	return reads, operator
+}
+
+// hasLaterOperand reports whether the chain of operator continues after its right operand.
+func hasLaterOperand(code []instruction, operator logicalOperator, labelIndexes map[label]int) bool {
+	for index := operator.dropIndex; index < operator.endIndex; index++ {
+		if next, exists := findLogicalOperator(code, index, labelIndexes); exists && next.endIndex == operator.endIndex {
+			return true
+		}
+	}
+	return false
 }
 
 // emitVariableCheck reads the variable only if the OperandCheck asks for it, since that read may throw.

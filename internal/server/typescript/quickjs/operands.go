@@ -9,7 +9,7 @@ import (
 // JavaScript cannot overload &&, ||, ??, === or if, so an object that stands for a later value, such as the condition of a filter,
 // silently counts as true and as unequal to everything. A valid program also tests such objects, to learn whether it has one.
 // Compile tells the two apart by what else the operand could be: a test of what can only be such an object has a fixed outcome,
-// and so was meant for the later value. It adds a call of the OperandCheck before those instructions. logical.go adds the calls that need no analysis.
+// and so was meant for the later value. It adds a call of the OperandCheck before those instructions. logical.go adds the calls at || and ??.
 
 // OperandUse is what an instruction does with a value that may be the result of a builder method.
 type OperandUse uint32
@@ -26,7 +26,7 @@ const (
 	UseInComparison
 	// UseInOpenComparison is UseInComparison for an operand that may also be something else.
 	UseInOpenComparison
-	// UseInOrWithLiteral is UseInOr with a literal as the right operand.
+	// UseInOrWithLiteral is UseInOr with a constant as the right operand.
 	UseInOrWithLiteral
 	// UseInFixedOr is the left operand of any ||, if it can be nothing else or a boolean literal.
 	UseInFixedOr
@@ -83,17 +83,22 @@ type operandAnalysis struct {
 	mapName, reduceName, pushName, namingName engine.TJSAtom
 }
 
-// findOperandUses returns the instructions that need a call of the OperandCheck, by function and index.
-func (vm *VM) findOperandUses(root *engine.TJSFunctionDef) map[*engine.TJSFunctionDef]map[int]OperandUse {
+// analyzeOperands returns nil without an OperandCheck.
+func (vm *VM) analyzeOperands(root *engine.TJSFunctionDef) *operandAnalysis {
 	if vm.checkOperand == nil {
 		return nil
 	}
 	getAtom := func(name string) engine.TJSAtom { return engine.TJSAtom(vm.NewAtom(name)) }
-	a := operandAnalysis{nil, vm.operandWatch, getAtom("map"), getAtom("reduce"), getAtom("push"), getAtom("__name")}
-	a.flowGraph = newFlowGraph(root, func(name engine.TJSAtom) bool {
+	a := &operandAnalysis{nil, vm.operandWatch, getAtom("map"), getAtom("reduce"), getAtom("push"), getAtom("__name")}
+	a.flowGraph = newFlowGraph(root, getAtom("Boolean"), func(name engine.TJSAtom) bool {
 		return a.builderMethods[name] || a.selectingMethods[name] || name == a.mapName || name == a.reduceName || name == a.pushName
 	})
 	a.computeOrigins()
+	return a
+}
+
+// findUses returns the instructions that need a call of the OperandCheck, by function and index.
+func (a *operandAnalysis) findUses() map[*engine.TJSFunctionDef]map[int]OperandUse {
 	uses := map[*engine.TJSFunctionDef]map[int]OperandUse{}
 	addUse := func(position instructionPosition, use OperandUse) {
 		if uses[position.definition] == nil {
@@ -228,7 +233,7 @@ func (a *operandAnalysis) computeOrigins() {
 			a.connectCall(node)
 		case booleanNode:
 			node.origins = defensiveOrigin
-		case functionNode, memberNode, elementNode, objectNode:
+		case integerNode, functionNode, memberNode, elementNode, objectNode:
 			node.origins = otherOrigin
 		default:
 		}

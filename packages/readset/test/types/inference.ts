@@ -103,6 +103,9 @@ export const functions = {
     db.query("bookings").withIndex("primary", (q) => q.eq("truck", "t").lt("day", "monday"));
     // @ts-expect-error a comparison of different types
     db.query("loads").filter((q) => q.eq(q.field("rate"), "high"));
+    const [path, value] = ["depot" as "depot" | "truck", "north" as string];
+    // @ts-expect-error a path without q.field
+    db.query("loads").filter((q) => q.and(q.eq(path, value), q.gt(q.field("rate"), 1)));
   }),
   // @ts-expect-error a query cannot write
   write: query((ctx) => typeof ctx.db.insert),

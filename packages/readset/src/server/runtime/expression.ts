@@ -106,7 +106,7 @@ function readPath(row: unknown, names: string[], acceptsArray = false): any {
   return value;
 }
 
-export function refusePathComparison(name: string): never {
+function refusePathComparison(name: string): never {
   return refuse(
     `filter: ${name}() compares two constants, but the first names a field; use ${name}(q.field(...), ...), or compare constants in JavaScript`,
   );
@@ -117,8 +117,8 @@ export class ExpressionBuild {
   readonly expressions: RowExpression<unknown>[] = [];
   /** Each operand, and then the result of the predicate. */
   readonly operands: unknown[] = [];
-  /** The name of a comparison whose first constant may be meant as the path of a field. */
-  doubtfulComparison: string | undefined;
+  /** For each comparison whose first constant may be meant as a path: fails the run if that would change its result for `row`. */
+  readonly pathChecks: ((row: unknown) => void)[] = [];
 
   /** With `replace`, the build is a probe: the predicate gets the result of `replace` for each expression. */
   constructor(
@@ -172,7 +172,15 @@ export class ExpressionBuild {
       if (!this.replace && typeof left === "string" && !(right instanceof RowExpression)) {
         const meaning = this.paths.classifyConstant(left);
         if (meaning === "path") refusePathComparison(name);
-        if (meaning === "doubtful") this.doubtfulComparison ??= name;
+        // Equal constants, as in eq(role, "owner"), show that the name is the value that the program expects.
+        if (meaning === "doubtful" && left !== right) {
+          this.pathChecks.push((row) => {
+            const value = readPath(row, left.split("."), true);
+            const isScalar = typeof value !== "object" || value === null;
+            if (isScalar && accepts(compare(value, right)) !== accepts(compare(left, right)))
+              refusePathComparison(name);
+          });
+        }
       }
       return this.addExpression([left, right], (row) => accepts(compare(evaluate(left, row), evaluate(right, row))));
     };

@@ -1,4 +1,4 @@
-import { ExpressionBuild, refusePathComparison, RowExpression, type FieldPaths, type Predicate } from "./expression.js";
+import { ExpressionBuild, RowExpression, type FieldPaths, type Predicate } from "./expression.js";
 import type { RowFilter } from "./host.js";
 import { refuseFieldOperator, refuseTestedCondition } from "./operands.js";
 
@@ -26,10 +26,15 @@ function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unkn
   const build = new ExpressionBuild(paths);
   const expression = build.callPredicate(predicate);
   if (!(expression instanceof RowExpression)) return undefined;
-  const { expressions, doubtfulComparison } = build;
-  if (doubtfulComparison && !expressions.some(({ isField }) => isField)) refusePathComparison(doubtfulComparison);
+  const { expressions, pathChecks } = build;
   if (expressions.some(({ isUsed }) => !isUsed) && dependsOnUnused(predicate, build, () => false))
     refuseTestedCondition();
+  if (pathChecks.length > 0 && !expressions.some(({ isField }) => isField)) {
+    return (row) => {
+      for (const checkPath of pathChecks) checkPath(row);
+      return expression.evaluate(row);
+    };
+  }
   const checkedFields = expressions.filter(({ isField, isUsed, assumptions }) => isField && (!isUsed || assumptions));
   if (checkedFields.length === 0) return expression.evaluate;
   const probedValues = new Set<unknown>();
