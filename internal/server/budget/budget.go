@@ -1,9 +1,10 @@
 // Package budget divides the memory that a server spends on its clients. Whoever is about to allocate or
 // retain memory for a client charges it to the Account of that client's connection first.
 //
-// One inequality decides: after a charge, the bytes of the caller plus those of the connection must not
-// exceed the bytes that remain free. A caller therefore gets at most half of what the others leave, and
-// of its connections the largest is refused first. No charge takes a lock. See journal/client-memory.md.
+// After a charge, the bytes of the caller plus those of the connection must not exceed the bytes that remain
+// free. A caller therefore gets at most half of what the others leave, and of its connections the largest is
+// refused first. Within that half, a connection's subscriptions and its calls do not displace each other.
+// No charge takes a lock. See journal/client-memory.md.
 package budget
 
 import (
@@ -45,6 +46,10 @@ const (
 	ForSubscription
 	// ForUpdate continues admitted work. It may use the reserve, and twice the connection's limit.
 	ForUpdate
+	// ForInput is a message that is still arriving. It has the limits of ForUpdate.
+	ForInput
+
+	purposeCount
 )
 
 // Budget is the memory of one server. It is safe for concurrent use.
@@ -124,10 +129,15 @@ type Account struct {
 	caller     atomic.Pointer[caller]
 	flow       atomic.Pointer[batch.Flow]
 	limitBytes int64
-	// usedBytes includes each held Shared in full, whoever pays for it.
-	usedBytes atomic.Int64
-	// requestBytes is the part of usedBytes with the purpose ForRequest.
-	requestBytes atomic.Int64
+	// usedBytes sums the charges by their first purpose. Each held Shared counts in full under ForSubscription, whoever pays for it.
+	usedBytes [purposeCount]atomic.Int64
+}
+
+func (a *Account) sumUsedBytes() (byteCount int64) {
+	for purpose := range a.usedBytes {
+		byteCount += a.usedBytes[purpose].Load()
+	}
+	return byteCount
 }
 
 // Open attaches a new Account to b.
@@ -172,46 +182,71 @@ func (a *Account) CheckCapacity(byteCount int) *function.Error {
 	return nil
 }
 
+// CheckBesideSubscriptions returns an error if output of byteCount would be refused even if only the account's subscriptions were charged.
+func (a *Account) CheckBesideSubscriptions(byteCount int) *function.Error {
+	return a.checkSumWithSubscriptions(int64(byteCount), min(2*a.limitBytes, a.getMaxShareBytes()))
+}
+
+// getMaxShareBytes returns what the account's caller can charge on an idle server.
+func (a *Account) getMaxShareBytes() int64 { return a.caller.Load().budget.limitBytes/2 - accountBytes }
+
+func (a *Account) checkSumWithSubscriptions(byteCount, limitBytes int64) *function.Error {
+	if subscriptionBytes := a.usedBytes[ForSubscription].Load(); byteCount+subscriptionBytes > limitBytes {
+		return function.NewLimitError("this call needs about %s of memory, and the subscriptions of its connection hold %s; the limit of their sum is %s",
+			formatBytes(byteCount), formatBytes(subscriptionBytes), formatBytes(limitBytes))
+	}
+	return nil
+}
+
 // Close ends the Account. Call it once, and not during SetCaller.
 func (a *Account) Close() { a.caller.Load().addBytes(-accountBytes) }
 
 // checkRoom returns an error unless addedBytes more fit the account and payer. chargeBytes is the full size
-// of the charge that grows.
-func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpose Purpose) *function.Error {
+// of the charge that grows, and firstPurpose its index in usedBytes.
+func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpose, firstPurpose Purpose) *function.Error {
 	b := payer.budget
 	accountLimit, freeBytes := a.limitBytes, b.limitBytes-b.usedBytes.Load()-addedBytes
-	heldBytes := a.usedBytes.Load() + addedBytes
+	heldBytes, callerBytes := a.sumUsedBytes()+addedBytes, payer.usedBytes.Load()+addedBytes
+	purposeBytes := a.usedBytes[firstPurpose].Load() + addedBytes
+	isNewWork := purpose == ForRequest || purpose == ForSubscription
+	// The share is computed as for a connection that lacks ignoredBytes, which it holds for other purposes.
+	reserveBytes, ignoredBytes := int64(0), heldBytes-purposeBytes
+	rankBytes := purposeBytes // makes the largest connection of a caller the first to be refused
 	switch {
-	case purpose == ForUpdate:
+	case !isNewWork:
 		accountLimit *= 2
-	case purpose == ForRequest && a.requestBytes.Load()+addedBytes <= max(chargeBytes, accountLimit/reserveDivisor):
-		heldBytes = a.requestBytes.Load() + addedBytes
-		freeBytes -= b.limitBytes / reserveDivisor / 2
+	case purpose == ForRequest && purposeBytes <= max(chargeBytes, accountLimit/reserveDivisor):
+		reserveBytes, heldBytes = b.limitBytes/reserveDivisor/2, purposeBytes
 	default:
-		freeBytes -= b.limitBytes / reserveDivisor
+		reserveBytes, ignoredBytes, rankBytes = b.limitBytes/reserveDivisor, 0, heldBytes
 	}
 	switch {
 	case chargeBytes > accountLimit:
 		return function.NewLimitError("this needs about %s of memory; the limit of a connection is %s", formatBytes(chargeBytes), formatBytes(accountLimit))
-	case heldBytes > accountLimit && purpose == ForRequest:
-		return function.NewError(errorcode.Overloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit))
+	case heldBytes > accountLimit && (purpose == ForRequest || a.usedBytes[ForSubscription].Load()+a.usedBytes[ForUpdate].Load()+addedBytes <= accountLimit):
+		return function.NewError(errorcode.Overloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit)) // until its calls end
 	case heldBytes > accountLimit:
 		return function.NewLimitError("this connection has reached its limit of %s of memory", formatBytes(accountLimit))
-	case addedBytes > maxSmallChargeBytes && purpose != ForUpdate && process.IsMemoryFull():
+	case addedBytes > maxSmallChargeBytes && isNewWork && process.IsMemoryFull():
 		return function.NewError(errorcode.Overloaded, "the server has no free memory for another %s", formatBytes(addedBytes))
-	case heldBytes+payer.usedBytes.Load()+addedBytes > freeBytes:
-		return function.NewError(errorcode.Overloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
+	case max(callerBytes, reserveBytes) <= freeBytes && rankBytes+callerBytes-ignoredBytes <= freeBytes+ignoredBytes-reserveBytes:
+		return nil
 	}
-	return nil
+	if purpose == ForRequest {
+		if failure := a.checkSumWithSubscriptions(chargeBytes, a.getMaxShareBytes()); failure != nil {
+			return failure
+		}
+	}
+	return function.NewError(errorcode.Overloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
 }
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 
 // Charge is the memory of one thing that belongs to one Account. The zero value is empty.
 type Charge struct {
-	payer     *caller
-	byteCount int64
-	isRequest bool // its first purpose was ForRequest
+	payer        *caller
+	byteCount    int64
+	firstPurpose Purpose
 }
 
 // GetBytes returns the size of the charge.
@@ -226,15 +261,15 @@ func (a *Account) Resize(charge *Charge, byteCount int, purpose Purpose) *functi
 		return nil
 	}
 	if previous == 0 {
-		charge.payer, charge.isRequest = a.caller.Load(), purpose == ForRequest
+		charge.payer, charge.firstPurpose = a.caller.Load(), purpose
 	}
 	// The first check keeps a hopeless charge from displacing others for a moment. The second covers
 	// concurrent charges.
-	if failure := a.checkRoom(charge.payer, addedBytes, int64(byteCount), purpose); failure != nil {
+	if failure := a.checkRoom(charge.payer, addedBytes, int64(byteCount), purpose, charge.firstPurpose); failure != nil {
 		return failure
 	}
 	a.addBytes(charge, addedBytes)
-	failure := a.checkRoom(charge.payer, 0, int64(byteCount), purpose)
+	failure := a.checkRoom(charge.payer, 0, int64(byteCount), purpose, charge.firstPurpose)
 	if failure != nil {
 		a.Shrink(charge, previous)
 	}
@@ -253,9 +288,6 @@ func (a *Account) Release(charge *Charge) { a.Shrink(charge, 0) }
 
 func (a *Account) addBytes(charge *Charge, byteCount int64) {
 	charge.byteCount += byteCount
-	a.usedBytes.Add(byteCount)
-	if charge.isRequest {
-		a.requestBytes.Add(byteCount)
-	}
+	a.usedBytes[charge.firstPurpose].Add(byteCount)
 	charge.payer.addBytes(byteCount)
 }

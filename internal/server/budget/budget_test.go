@@ -65,9 +65,45 @@ func TestRefusalIsFinalOnlyIfWaitingCannotHelp(t *testing.T) {
 	const limit = testLimitBytes / 4
 	account := openAccount(New(testLimitBytes), "a")
 	require.Equal(t, errorcode.LimitExceeded, account.Resize(new(Charge), limit+1, ForRequest).Code)
-	require.Nil(t, account.Resize(new(Charge), limit, ForRequest))
+	var request Charge
+	require.Nil(t, account.Resize(&request, limit, ForRequest))
 	require.Equal(t, errorcode.Overloaded, account.Resize(new(Charge), 1, ForRequest).Code)
+	require.Equal(t, errorcode.Overloaded, account.Resize(new(Charge), 1, ForSubscription).Code)
+	account.Release(&request)
+	require.Nil(t, account.Resize(&request, limit, ForInput))
+	require.Equal(t, errorcode.Overloaded, account.Resize(new(Charge), 1, ForSubscription).Code)
+	account.Release(&request)
+	require.Nil(t, account.Resize(new(Charge), limit, ForSubscription))
 	require.Equal(t, errorcode.LimitExceeded, account.Resize(new(Charge), 1, ForSubscription).Code)
+}
+
+func TestOnlyRequestOfAnIdleServerIsNeverOverloaded(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		account := openAccount(New(testLimitBytes), "a")
+		subscriptionBytes := rapid.SampledFrom([]int{0, testLimitBytes / 8, testLimitBytes / 4, testLimitBytes * 3 / 10}).Draw(t, "subscriptionBytes")
+		requestBytes := testLimitBytes/4 - rapid.IntRange(0, testLimitBytes/4).Draw(t, "spareBytes")
+		require.Nil(t, account.Retain(&Shared{ByteCount: subscriptionBytes}, ForUpdate))
+		failure := account.Resize(new(Charge), requestBytes, ForRequest)
+		if accountBytes+subscriptionBytes+requestBytes <= testLimitBytes/2 {
+			require.Nil(t, failure)
+		} else {
+			require.Equal(t, errorcode.LimitExceeded, failure.Code)
+		}
+	})
+}
+
+func TestNoMixOfPurposesGivesACallerOverHalf(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b, shared := New(testLimitBytes), &Shared{ByteCount: testLimitBytes / 5}
+		require.Nil(t, openAccount(b, "other").Retain(shared, ForSubscription))
+		otherBytes, accounts := b.GetUsedBytes(), []*Account{openAccount(b, "a"), openAccount(b, "a")}
+		require.Nil(t, accounts[0].Retain(shared, ForSubscription))
+		for range 10 {
+			purpose := Purpose(rapid.IntRange(0, int(purposeCount)-1).Draw(t, "purpose"))
+			fillAccount(accounts[rapid.IntRange(0, 1).Draw(t, "account")], testLimitBytes>>rapid.IntRange(2, 8).Draw(t, "shift"), purpose)
+			require.LessOrEqual(t, b.GetUsedBytes()-otherBytes, (testLimitBytes-otherBytes)/2)
+		}
+	})
 }
 
 func TestUsedBytesAgreeWithAModel(t *testing.T) {

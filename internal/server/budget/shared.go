@@ -23,7 +23,7 @@ type Shared struct {
 // Retain adds a reference to shared, or changes nothing and returns the refusal.
 func (a *Account) Retain(shared *Shared, purpose Purpose) *function.Error {
 	byteCount := int64(shared.ByteCount)
-	heldBytes := a.usedBytes.Add(byteCount)
+	a.usedBytes[ForSubscription].Add(byteCount)
 	if shared.referenceCount.Add(1) == 1 {
 		shared.mutex.Lock()
 		if shared.charge.payer == nil { // the last Drop may not have refunded it yet
@@ -31,10 +31,10 @@ func (a *Account) Retain(shared *Shared, purpose Purpose) *function.Error {
 			shared.charge.payer.addBytes(byteCount)
 		}
 		shared.mutex.Unlock()
-	} else if heldBytes <= a.limitBytes {
+	} else if a.sumUsedBytes() <= a.limitBytes {
 		return nil
 	}
-	failure := a.checkRoom(a.caller.Load(), 0, byteCount, purpose)
+	failure := a.checkRoom(a.caller.Load(), 0, byteCount, purpose, ForSubscription)
 	if failure != nil {
 		a.Drop(shared)
 	}
@@ -43,7 +43,7 @@ func (a *Account) Retain(shared *Shared, purpose Purpose) *function.Error {
 
 // Drop removes a reference that Retain has added.
 func (a *Account) Drop(shared *Shared) {
-	a.usedBytes.Add(-int64(shared.ByteCount))
+	a.usedBytes[ForSubscription].Add(-int64(shared.ByteCount))
 	if shared.referenceCount.Add(-1) == 0 {
 		shared.mutex.Lock()
 		if charge := shared.charge; charge.payer != nil && shared.referenceCount.Load() == 0 {

@@ -73,7 +73,7 @@ func reserveInput(memory *budget.Account, charge *budget.Charge, bufferedBytes i
 	if bufferedBytes <= freeBufferBytes {
 		bufferedBytes = 0
 	}
-	return memory.Resize(charge, inputGrowthFactor*bufferedBytes, budget.ForUpdate)
+	return memory.Resize(charge, inputGrowthFactor*bufferedBytes, budget.ForInput)
 }
 
 // chargedReader charges for a request body as it is read.
@@ -127,7 +127,19 @@ func reserveOutput(memory *budget.Account, charge *budget.Charge, backlogBytes, 
 
 // checkOutputFits returns a final error for a payload that reserveOutput would refuse even on an idle server, beside heldBytes.
 func checkOutputFits(memory *budget.Account, payloadBytes, heldBytes int) *function.Error {
-	return memory.CheckCapacity(heldBytes + outputCopyCount*payloadBytes + 2*outputChargeStep)
+	return memory.CheckCapacity(heldBytes + estimateOutputBytes(payloadBytes))
+}
+
+// checkReplyFits is checkOutputFits for the reply to a query, which its connection sends beside its subscriptions.
+func checkReplyFits(memory *budget.Account, payloadBytes int) *function.Error {
+	if failure := checkOutputFits(memory, payloadBytes, 0); failure != nil || payloadBytes <= freeBufferBytes {
+		return failure
+	}
+	return memory.CheckBesideSubscriptions(estimateOutputBytes(payloadBytes))
+}
+
+func estimateOutputBytes(payloadBytes int) int {
+	return outputCopyCount*payloadBytes + 2*outputChargeStep
 }
 
 // retainedValues are the values that a subscription keeps alive. The subscriber's lock guards them.

@@ -18,7 +18,6 @@ import (
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.
@@ -149,23 +148,43 @@ func TestResultsCountTowardTheConnectionsLimit(t *testing.T) {
 	socket.expect(protocol.TypeResult)
 }
 
-func TestKnownIssueLargeCallNeverFitsBesideLargeSubscriptions(t *testing.T) {
+// dialFullConnection returns a connection whose subscriptions have reached its limit, and their number.
+func (s *testServer) dialFullConnection() (socket *rawSocket, openCount int) {
+	socket = s.dial().skipStaleNotices()
+	openCount, refusal := socket.subscribeUntilRefused(0)
+	require.Equal(s.t, errorcode.LimitExceeded, refusal.Code)
+	return socket, openCount
+}
+
+func TestLargeCallFitsBesideLargeSubscriptions(t *testing.T) {
 	s := startSmallServer(t)
-	call := `{"type":"query","function":"keys:get","id":1000,"args":{"padding":"` + strings.Repeat("x", testBudgetBytes/22) + `"}}`
-	socket := s.dial().skipStaleNotices()
-	socket.send(call)
+	socket, openCount := s.dialFullConnection()
+	start := `{"type":"query","function":"keys:get","id":1000,"args":{"padding":"` + strings.Repeat("x", testBudgetBytes/22)
+	socket.send(start + `"}}`)
 	socket.expectReply(1000, "null")
-	_, refusal := socket.subscribeUntilRefused(0)
-	require.Equal(t, errorcode.LimitExceeded, refusal.Code)
-	socket.send(call)
-	response, err := socket.receive()
-	require.NoError(t, err)
-	var violation error
-	if response.Error != nil {
-		require.Equal(t, errorcode.Overloaded, response.Error.Code)
-		violation = fmt.Errorf("each retry of the call is refused, or closes the connection: %s", response.Error.Message)
+
+	require.NoError(t, ws.WriteFrame(socket, ws.MaskFrame(ws.NewFrame(ws.OpText, false, []byte(start)))))
+	waitUntil(t, func() bool {
+		return s.config.Memory.GetUsedBytes() > openCount*testValueBytes+inputGrowthFactor*len(start)
+	})
+	s.write("a", formatLargeValue(1))
+	for range openCount {
+		require.Equal(t, formatLargeValue(1), string(socket.expect(protocol.TypeResult).Value), "updates continue during the upload")
 	}
-	knownissue.ExpectFailure(t, violation)
+	require.NoError(t, ws.WriteFrame(socket, ws.MaskFrame(ws.NewFrame(ws.OpContinuation, true, []byte(`"}}`)))))
+	socket.expectReply(1000, "null")
+}
+
+func TestLargeReplyBesideLargeSubscriptionsIsSentOrRefusedForGood(t *testing.T) {
+	s := startSmallServer(t)
+	fitting := `"` + strings.Repeat("x", testBudgetBytes/10) + `"`
+	s.write("b", fitting)
+	s.write("c", `"`+strings.Repeat("x", testBudgetBytes/7)+`"`)
+	socket, _ := s.dialFullConnection()
+	socket.send(`{"type":"query","function":"keys:get","id":1000,"args":{"key":"b"}}`)
+	require.Len(t, socket.expect(protocol.TypeReply).Value, len(fitting))
+	socket.send(`{"type":"query","function":"keys:get","id":1001,"args":{"key":"c"}}`)
+	require.EqualValues(t, 1001, socket.expectError(errorcode.LimitExceeded, "the subscriptions of its connection").ID)
 }
 
 func TestOneCallerLeavesMemoryForTheOthers(t *testing.T) {

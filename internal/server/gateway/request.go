@@ -190,7 +190,7 @@ func (g *Gateway) runQuery(request scheduler.Request, memory *budget.Account) (m
 	if err != nil {
 		return mutation.Reply{}, err
 	}
-	if failure := checkOutputFits(memory, len(result.Value), 0); failure != nil {
+	if failure := checkReplyFits(memory, len(result.Value)); failure != nil {
 		return mutation.Reply{}, failure
 	}
 	return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
