@@ -124,21 +124,81 @@ func TestLeadThatEndsWithAForwardStepIsRecorded(t *testing.T) {
 }
 
 // The clocks catch up with the timestamps before their correction, which then looks like any forward step.
-func TestKnownIssueLateCorrectionOfSlowClocksIsNotRecorded(t *testing.T) {
-	var violation error
+func TestLateCorrectionOfSlowClocksIsRecorded(t *testing.T) {
+	for restartedIndex := -1; restartedIndex < 3; restartedIndex++ {
+		t.Run(fmt.Sprint("restarted node: ", restartedIndex), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.sleep(time.Second)
+				c.setClockOffsets(-time.Minute)
+				c.sleep(90 * time.Second)
+				correctionTime := kv.Timestamp(c.host.WallClock().UnixMicro())
+				if restartedIndex >= 0 {
+					c.restartNode(restartedIndex, false)
+				}
+				c.setClockOffsets(0)
+				c.waitUntil("timestamps follow the correction", timeout, func() bool { return c.getTimeError().Abs() < 2*time.Second })
+				skippedTo := c.client.GetSkippedTo()
+				require.GreaterOrEqual(t, skippedTo, correctionTime-100_000)
+
+				c.sleep(30 * time.Second)
+				c.getStamp()
+				require.Equal(t, skippedTo, c.client.GetSkippedTo())
+			})
+		})
+	}
+}
+
+// Timestamps rise by one for each request while they wait for the clocks, and by more at a failover.
+func TestSkipCoversAllTimestampsOfALead(t *testing.T) {
+	const step = time.Minute
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.sleep(time.Second)
-		c.setClockOffsets(-time.Minute)
-		c.sleep(90 * time.Second)
-		correctionTime := kv.Timestamp(c.host.WallClock().UnixMicro())
-		c.setClockOffsets(0)
-		c.sleep(10 * time.Second)
-		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
-		if skippedTo := c.client.GetSkippedTo(); skippedTo < correctionTime-100_000 {
-			violation = fmt.Errorf("times of day from %d are accepted, although timestamps were behind until %d", skippedTo, correctionTime)
-		}
+		c.setClockOffsets(-step)
+		c.sleep(step / 2)
+		duringLead := c.getStamp().Timestamp
+		c.sleep(step)
+		c.getStamp()
+		require.GreaterOrEqual(t, c.client.GetSkippedTo(), duringLead)
 	})
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestOutageWithoutAClockStepRecordsNoSkip(t *testing.T) {
+	const outage = time.Minute
+	stopNodes := func(nodeIndexes ...int) func(*testCluster) {
+		return func(c *testCluster) {
+			for _, nodeIndex := range nodeIndexes {
+				c.nodes[nodeIndex].Kill()
+			}
+			c.sleep(outage)
+			for _, nodeIndex := range nodeIndexes {
+				c.restartNode(nodeIndex, false)
+			}
+		}
+	}
+	pauseNodes := func(nodeIndexes ...int) func(*testCluster) {
+		return func(c *testCluster) {
+			for _, nodeIndex := range nodeIndexes {
+				c.nodes[nodeIndex].Pause()
+			}
+			c.sleep(outage)
+			for _, nodeIndex := range nodeIndexes {
+				c.nodes[nodeIndex].Resume()
+			}
+		}
+	}
+	for _, nodeIndexes := range [][]int{{0}, {1}, {2}, {0, 1}, {0, 2}, {1, 2}, {0, 1, 2}} {
+		for name, causeOutage := range map[string]func(*testCluster){"reboot": stopNodes(nodeIndexes...), "pause": pauseNodes(nodeIndexes...)} {
+			t.Run(fmt.Sprint(name, nodeIndexes), func(t *testing.T) {
+				runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+					c.sleep(3 * time.Second)
+					causeOutage(c)
+					c.sleep(5 * time.Second)
+					require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+					require.Zero(t, c.client.GetSkippedTo())
+				})
+			})
+		}
+	}
 }
 
 func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {
@@ -278,6 +338,52 @@ func TestStepDuringAMeasuredStopOfAllVotersIsNotFollowed(t *testing.T) {
 		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
 		require.InDelta(t, step.Seconds(), kv.GetClockLag(c.client).Seconds(), 2)
 	})
+}
+
+func TestStoreThatOutlastsARebootOfAllVotersMeasuresTheStop(t *testing.T) {
+	const witnessIndex = 3
+	for name, test := range map[string]struct {
+		stopDuration, step time.Duration
+		// The witness stops this long before the voters, and returns with them. Its measurement is then wrong by witnessError.
+		witnessAbsence, witnessError time.Duration
+		expectedLag                  time.Duration
+	}{
+		"a step":                     {stopDuration: 30 * time.Second, step: 4 * time.Minute, expectedLag: 4 * time.Minute},
+		"a long stop":                {stopDuration: 6 * time.Minute},
+		"an outdated, slow witness":  {stopDuration: time.Minute, witnessAbsence: 20 * time.Second, witnessError: -30 * time.Second},
+		"an outdated, ahead witness": {step: time.Hour, witnessAbsence: 20 * time.Second, witnessError: time.Hour, expectedLag: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+				require.NoError(t, c.client.GuardClock(timeout))
+				c.moveRegion(c.getStatus().Regions[0].Region.Id, 0, 1, 2)
+				c.sleep(5 * time.Second)
+				measured, measurementTime := c.nodes[witnessIndex].node.GetMeasuredTime(), c.host.Now()
+				if test.witnessAbsence > 0 {
+					c.nodes[witnessIndex].Kill()
+					c.sleep(test.witnessAbsence)
+				}
+				for nodeIndex := range witnessIndex {
+					c.nodes[nodeIndex].Kill()
+				}
+				c.sleep(test.stopDuration)
+				for nodeIndex := range witnessIndex {
+					c.restartNode(nodeIndex, false)
+				}
+				if test.witnessAbsence > 0 {
+					c.sleep(time.Millisecond) // until the voters have read c.measuredTime
+					c.measuredTime = measured
+					c.measuredTime.Time += kv.Timestamp((c.host.Now() - measurementTime + test.witnessError).Microseconds())
+					c.restartNode(witnessIndex, false)
+				}
+				c.setClockOffsets(test.step)
+				c.sleep(10 * time.Second)
+				require.Less(t, c.getTimeError().Abs(), 3*time.Second)
+				require.InDelta(t, test.expectedLag.Seconds(), kv.GetClockLag(c.client).Seconds(), 3)
+				require.Zero(t, c.client.GetSkippedTo())
+			})
+		})
+	}
 }
 
 // The nodes have no storage.Config.MeasuredTime, as after a reboot of their machines.

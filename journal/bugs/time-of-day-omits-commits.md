@@ -16,5 +16,16 @@
 - **Cause.** Only the timestamp at which the time stood still was recorded. The correction stepped over the times of day at which those commits were made.
 - **Fix.** If the oracle's clock is over 10 s beyond a last timestamp that is within 10 s of the last skip, the leader logs a skip to that clock before it raises the ceiling. That needs no state, so it also holds after a failover.
 - **Cost.** An outage of over 10 s directly after a skip is recorded as another skip.
-- **Not covered.** Clocks that stay behind until they have caught up with the timestamps look right from then on. Their later correction looks like any other forward step, and is not recorded.
 - **Test.** `TestLeadThatEndsWithAForwardStepIsRecorded`.
+
+## A correction after the clocks had caught up
+
+- **Found by** a review of that fix. Clocks that stay behind until they have caught up with the timestamps look right from then on. Their correction was followed like any forward step, and `--at` a time in between had later commits.
+- **Fix.** The oracle logs a skip for every forward step of over 10 s that it follows, as `confirm-clock` does for the others. Either the clocks were wrong before it, or they are wrong now.
+  A step is a lead over the voters' monotonic clocks, so a stop, pause, failover or reboot is none.
+- **A trap.** A lead was recorded only if it exceeded the last skip by 10 s. A step ahead that is undone after 2 s would thus have had only its start recorded. So the last timestamp is now recorded whenever a lead starts or ends.
+  That also covers the timestamps that were issued while the time stood almost still, which could exceed the skip before.
+- **Cost.** A suspension of all voters' machines stops their monotonic clocks, and counts as a step: earlier times then need the timestamp that the error names. `--follow-clock-steps`, which is meant for such machines, therefore records no forward step.
+- **No fix is possible** for a correction that no monotonic clock sees: a slew changes that clock too, and a [reboot of all storage machines](step-during-stop-is-followed.md) ends it. A time of day is only as exact as the storage clocks.
+  Steps of up to 10 s stay unrecorded on purpose: the quorum's clock moves by the voters' skew whenever one fails, which would refuse all earlier times.
+- **Test.** `TestLateCorrectionOfSlowClocksIsRecorded`, `TestSkipCoversAllTimestampsOfALead`, `TestOutageWithoutAClockStepRecordsNoSkip`. With four real nodes, 12 pauses, stops and reboots of 13 s left an earlier time of day accepted.

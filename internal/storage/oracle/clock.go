@@ -26,6 +26,8 @@ const (
 type guardedClock struct {
 	timestamp  kv.Timestamp // 0 before the first reading of a term
 	updateTime time.Duration
+	// steppedTo is the end of the last forward step beyond MaxClockError that needed no confirmation, or 0.
+	steppedTo kv.Timestamp
 }
 
 // advance returns the clock at the monotonic time now. settings.Clock must not be 0.
@@ -39,8 +41,10 @@ func (c *guardedClock) advance(settings *Settings, now time.Duration) kv.Timesta
 	c.timestamp, c.updateTime = max(c.timestamp, settings.SkippedTo, min(timeOfDay, settings.MeasuredTime)), now
 	lead, hasStopped := computeLead(timeOfDay, c.timestamp), isFirst && settings.MeasuredTime == 0
 	switch {
-	case settings.FollowsClockSteps, !settings.IsClockGuarded && (hasStopped || lead <= maxUnguardedStep):
+	case settings.FollowsClockSteps, !settings.IsClockGuarded && (hasStopped || lead <= MaxClockError):
 		c.timestamp = timeOfDay
+	case !settings.IsClockGuarded && lead <= maxUnguardedStep:
+		c.timestamp, c.steppedTo = timeOfDay, timeOfDay
 	case lead > MaxClockError && (!hasStopped || lead > maxStopDuration): // the step awaits a confirmation
 	case isFirst:
 		c.timestamp = max(c.timestamp, timeOfDay)
@@ -66,6 +70,9 @@ func (i *issuer) updateClock(now time.Duration) {
 	}
 	if i.clockError = 0; timeOfDay != 0 {
 		i.clockError = computeLead(timeOfDay, max(i.Clock, i.sequence.GetLast()))
+		if hasLead := i.clockError < -MaxClockError; hasLead != i.hasLead {
+			i.hasLead, i.leadChangeTimestamp = hasLead, i.sequence.GetLast()
+		}
 	}
 }
 
@@ -85,8 +92,11 @@ func (i *issuer) findUnconfirmedTime() kv.Timestamp {
 }
 
 // FindUnrecordedLead returns a timestamp to skip to, or 0. The skip moves no timestamp beyond the oracle's clock, and records that the
-// times of day before it do not match their timestamps. It is the last timestamp if that is too far ahead of both the time of day and
-// Settings.SkippedTo. It is the clock if that has left a recorded lead by a step, since the lead's commits were made during that interval.
+// times of day before it do not match their timestamps. It is:
+//
+//   - the end of a forward step, which may have corrected slow clocks;
+//   - the last timestamp when a lead over the time of day starts or ends, and whenever it is too far ahead of Settings.SkippedTo meanwhile;
+//   - the clock if that has left a recorded lead by a step that no voter has measured.
 func (s *Server) FindUnrecordedLead() kv.Timestamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -95,7 +105,10 @@ func (s *Server) FindUnrecordedLead() kv.Timestamp {
 		return 0
 	}
 	last := i.sequence.GetLast()
+	required := max(i.guarded.steppedTo, i.leadChangeTimestamp)
 	switch isRecorded := last <= GetMaxRecordedLead(i.SkippedTo); {
+	case required > i.SkippedTo:
+		return required
 	case !isRecorded && i.clockError < -MaxClockError:
 		return last
 	case isRecorded && i.SkippedTo != 0 && computeLead(i.Clock, last) > MaxClockError:

@@ -59,7 +59,7 @@ type Settings struct {
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
 	Clock kv.Timestamp
 	// MeasuredTime is the latest time that a voter has measured: a timestamp that it has heard of, plus the monotonic time since. It
-	// is 0 if none has heard of one since it started, or has a storage.Config.MeasuredTime.
+	// is another store's, or 0, if none has heard of one since it started, or has a storage.Config.MeasuredTime.
 	MeasuredTime kv.Timestamp
 	// IsClockGuarded means that rows expire, and FollowsClockSteps that timestamps follow Clock in any case; see guardedClock.
 	IsClockGuarded, FollowsClockSteps bool
@@ -71,6 +71,9 @@ type issuer struct {
 	settingsTime time.Duration
 	guarded      guardedClock
 	clockError   time.Duration
+	// hasLead means that timestamps are over MaxClockError ahead of the time of day. leadChangeTimestamp was the last when that changed.
+	hasLead             bool
+	leadChangeTimestamp kv.Timestamp
 	// timeOfDayOffset is the last known time of day minus the monotonic time, or 0.
 	timeOfDayOffset kv.Timestamp
 	sequence        *Sequence

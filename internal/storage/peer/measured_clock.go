@@ -127,3 +127,15 @@ func (t *Table) GetPeerMeasuredTime(p *Peer, now time.Duration) Measurement {
 	}
 	return p.measured.read(now)
 }
+
+// ListPeerMeasurements returns the results of GetPeerMeasuredTime whose Since is above minSince.
+func (t *Table) ListPeerMeasurements(minSince uint64, now time.Duration) (measurements []Measurement) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.all {
+		if measurement := t.GetPeerMeasuredTime(p, now); measurement.Since > minSince {
+			measurements = append(measurements, measurement)
+		}
+	}
+	return measurements
+}

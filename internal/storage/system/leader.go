@@ -131,7 +131,13 @@ func (l *Leader) getMeasuredTime(voters []*peer.Peer) kv.Timestamp {
 			measurements = append(measurements, l.Peers.GetPeerMeasuredTime(voter, now))
 		}
 	}
-	return peer.SelectMeasuredTime(measurements, oracle.GetMaxRecordedLead(l.State.System.SkippedTo))
+	system := l.State.System
+	maxStandingTimestamp := oracle.GetMaxRecordedLead(system.SkippedTo)
+	if measuredTime := peer.SelectMeasuredTime(measurements, maxStandingTimestamp); measuredTime != 0 {
+		return measuredTime
+	}
+	// All voters have rebooted. Another store has measured the stop if it heard the oracle until that began.
+	return peer.SelectMeasuredTime(l.Peers.ListPeerMeasurements(kv.SubtractDuration(system.Ceiling, oracle.MaxClockError), now), maxStandingTimestamp)
 }
 
 // ReceiveRequest proposes a change. Update must come before its answer leaves.
