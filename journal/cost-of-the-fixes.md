@@ -47,3 +47,20 @@ Its bursts were exponential, with the same seeds for both builds. The host took 
 | | `fde08328` | 2,228 / 12,780; 1,278 / 12,583; 395 / 2,007 | 1,737; 0; 0 | 70,216; 35,201; 1,972 |
 
 **No regression shows.** With half of the cores taken, this load is above the capacity of both builds, and each had runs like the bad one above. The fixed build then has fewer late pushes, and a longer wait for refused claims.
+
+## Storage faults
+
+On the fleet, the oracle's failure cost 4.5 s where `7038974d` had needed 1.0 s on other hosts. To exclude a regression, `7038974d` and `ef0af34b` alternated on 32 idle cores, at scale 0.1, with
+`chaos --preload 1 --sample 0.125 --warmup 3s --regions grown --hold 3s`. The host took 277, 1 and 1 s from the first, and 36, 9 and 1 s from the second. No run had a violation.
+
+| Worst push delay / mutation outage, ms | `7038974d` | `ef0af34b` |
+|---|---|---|
+| `kill-oracle` | 470 / 760; 406 / 790; 427 / 608 | 84 / 533; 52 / 450; 396 / 683 |
+| `pause-oracle` | 210 / 592; 438 / 790; 461 / 501 | 397 / 522; 416 / 496; 419 / 453 |
+| `isolate-oracle` | 417 / 773; 73 / 782; 402 / 739 | 466 / 778; 424 / 695; 417 / 606 |
+| `kill-storage` | 229 / 618; 155 / 407; 432 / 414 | 175 / 438; 187 / 455; 138 / 417 |
+| `pause-storage` | 194 / 444; 347 / 406; 141 / 429 | 75 / 31; 144 / 428; 79 / 31 |
+| `isolate-storage` | 161 / 439; 138 / 608; 68 / 29 | 177 / 440; 145 / 443; 143 / 412 |
+| `cut-server-from-oracle` | 583 / 348; 845 / 352; 880 / 403 | 580 / 384; 579 / 346; 846 / 337 |
+
+No regression shows with five storage nodes. That does not explain the figure at 60.
