@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 const (
 	// connectionPollInterval is how often an action that waits for a connection looks for one.
 	connectionPollInterval = 10 * time.Millisecond
-	// silentAnswerTimeout is how long an action awaits the answer of a server that the Client has left for its silence. The silence
-	// may be a short outage of the link, and a repeated request cannot get the result of an action that has started.
+	// silentAnswerTimeout is how long an action awaits each byte of its answer, once the Client has left its server for a silence. The
+	// silence may be a short outage of the link, or that of another server behind the same load balancer, and a repeated request cannot
+	// get the result of an action that has started.
 	silentAnswerTimeout = 10 * time.Second
 	// formerServerDialInterval is how often the Client dials a server that it has left, while that owes an action its answer.
 	formerServerDialInterval = 10 * time.Second
@@ -124,12 +126,20 @@ func (a *actionCall) hasCallerChanged() bool {
 func (a *actionCall) send(ctx context.Context, current *connection, token string) (response protocol.Response, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(current.actionLifetime, cancel)()
+	progress := make(chan struct{}, 1)
+	defer context.AfterFunc(current.actionLifetime, func() {
+		waitForStall(ctx, progress)
+		cancel()
+	})()
 	body, err := json.Marshal(a.call)
 	if err != nil {
 		return response, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, current.server.parseURL().JoinPath(protocol.ActionPath).String(), bytes.NewReader(body))
+	actionURL := current.server.parseURL().JoinPath(protocol.ActionPath)
+	parameters := actionURL.Query()
+	parameters.Set(protocol.ActionHeartbeatsParameter, "true")
+	actionURL.RawQuery = parameters.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, actionURL.String(), bytes.NewReader(body))
 	if err != nil {
 		return response, err
 	}
@@ -141,7 +151,7 @@ func (a *actionCall) send(ctx context.Context, current *connection, token string
 		return response, err
 	}
 	defer answer.Body.Close()
-	if json.NewDecoder(answer.Body).Decode(&response) == nil && (response.Value != nil || response.Error != nil) {
+	if json.NewDecoder(progressReader{answer.Body, progress}).Decode(&response) == nil && (response.Value != nil || response.Error != nil) {
 		return response, nil
 	}
 	if answer.StatusCode >= http.StatusMultipleChoices && answer.StatusCode < http.StatusInternalServerError {
@@ -150,10 +160,38 @@ func (a *actionCall) send(ctx context.Context, current *connection, token string
 	return protocol.Response{}, fmt.Errorf("the answer with the status %s is incomplete, or not a server's", answer.Status)
 }
 
-// abandonActions follows a silence of the server.
+// progressReader signals each read on progress, without blocking.
+type progressReader struct {
+	source   io.Reader
+	progress chan<- struct{}
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	select {
+	case r.progress <- struct{}{}:
+	default:
+	}
+	return count, err
+}
+
+// waitForStall returns after silentAnswerTimeout without progress, or when ctx ends.
+func waitForStall(ctx context.Context, progress <-chan struct{}) {
+	for {
+		select {
+		case <-progress:
+		case <-time.After(silentAnswerTimeout):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// abandonActions follows a silence of the server. It ends the requests whose answers then stall.
 func (c *connection) abandonActions() {
 	go c.client.actionTransport.CloseIdleConnections() // they share the path or the server
-	time.AfterFunc(silentAnswerTimeout, c.cancelActions)
+	c.cancelActions()
 }
 
 // watchFormerServer notices a silence of the server of a closed connection, until its actions have ended. A race counts only if the

@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,17 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // actionRequest is an HTTP request that has no answer yet.
 type actionRequest struct {
-	address, body string
-	socket        net.Conn
+	address, target, body string
+	socket                net.Conn
 }
 
 func (r actionRequest) sendValue(t *testing.T) {
-	_, err := io.WriteString(r.socket, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 11\r\n\r\n{\"value\":1}")
+	r.sendText(t, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 11\r\n\r\n{\"value\":1}")
+}
+
+func (r actionRequest) sendText(t *testing.T, text string) {
+	_, err := io.WriteString(r.socket, text)
 	require.NoError(t, err)
 }
 
@@ -35,7 +37,7 @@ func (m *mockCluster) startAction() (requests chan actionRequest, done chan erro
 			request, err := http.ReadRequest(bufio.NewReader(remote))
 			if err == nil {
 				body, _ := io.ReadAll(request.Body) // the test compares it
-				requests <- actionRequest{address, string(body), remote}
+				requests <- actionRequest{address, request.RequestURI, string(body), remote}
 			}
 		}()
 		return local, nil
@@ -63,27 +65,33 @@ func TestActionIsRepeatedAfterItsServerFallsSilent(t *testing.T) {
 	})
 }
 
-// The client cannot tell which server behind a load balancer runs its action. See journal/bugs/action-waits-for-silent-server.md.
-func TestKnownIssueSilentServerEndsActionsOnOtherServers(t *testing.T) {
-	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
-		m.connect(Options{URLs: testURLs[:1]})
-		requests, done := m.startAction()
-		request := <-requests // which the load balancer has sent to healthyServer
-		silentServer, healthyServer := m.servers[testURLs[0]], m.servers[testURLs[1]]
-		silentServer.delay, silentServer.replacement = time.Minute, healthyServer
-		m.advanceTime(15 * time.Second)
-		require.Len(m.t, healthyServer.sockets, 1)
-		if len(requests) == 0 {
-			request.sendValue(m.t)
-		} else { // the action has started, so its repeated request gets no result
-			const body = `{"error":{"code":"outcome_unknown","message":"the action has started"}}`
-			_, err := fmt.Fprintf((<-requests).socket, "HTTP/1.1 500 Internal Server Error\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-			require.NoError(m.t, err)
-		}
-		violation := <-done
-		knownissue.ExpectFailure(m.t, violation)
-		require.ErrorContains(m.t, violation, "outcome_unknown")
-	})
+func TestHeartbeatsKeepAnActionAfterAnotherServerBehindItsLoadBalancerFallsSilent(t *testing.T) {
+	for _, isAnswered := range []bool{true, false} {
+		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs[:1]})
+			requests, done := m.startAction()
+			request := <-requests // which the load balancer has sent to healthyServer
+			require.Equal(m.t, "/v1/action?heartbeats=true", request.target)
+			silentServer, healthyServer := m.servers[testURLs[0]], m.servers[testURLs[1]]
+			silentServer.delay, silentServer.replacement = time.Minute, healthyServer
+			request.sendText(m.t, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
+			for range 30 {
+				m.advanceTime(protocol.ActionHeartbeatInterval)
+				request.sendText(m.t, " ")
+			}
+			require.Len(m.t, healthyServer.sockets, 1)
+			m.advanceTime(silentAnswerTimeout - time.Second)
+			require.Empty(m.t, requests)
+			if isAnswered {
+				request.sendText(m.t, `{"value":1}`)
+			} else {
+				m.advanceTime(2 * time.Second)
+				require.Len(m.t, requests, 1)
+				(<-requests).sendValue(m.t)
+			}
+			require.NoError(m.t, <-done)
+		})
+	}
 }
 
 func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {

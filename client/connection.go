@@ -36,7 +36,7 @@ type connection struct {
 	activity             context.Context // of the Client, until Pause or Close
 	lifetime             context.Context
 	cancel               context.CancelFunc
-	actionLifetime       context.Context // of the actions' HTTP requests; it ends only after a silence of the server
+	actionLifetime       context.Context // ends at a silence of the server; the actions' HTTP requests then have a timeout
 	cancelActions        context.CancelFunc
 	unread               []byte          // of dialedSocket.received; only the reader uses it
 	hello                *parsedLine     // of unread, until it is handled; only the reader uses it

@@ -2,9 +2,11 @@ package action_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,4 +62,50 @@ func TestUnreadRepliesStayWithinTheMemoryOfClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLongActionSendsHeartbeatsOnRequest(t *testing.T) {
+	t.Parallel()
+	app, hasStarted, mayReturn := readset.NewApp(), make(chan struct{}, 3), make(chan struct{})
+	app.Version = "1"
+	readset.Action(app, "app:wait", func(_ *readset.ActionContext, arguments struct{ Fails bool }) (int, error) {
+		hasStarted <- struct{}{}
+		if <-mayReturn; arguments.Fails {
+			return 0, errors.New("failed on request")
+		}
+		return 1, nil
+	})
+	config := servertest.NewConfig()
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	f := startServer(t, config)
+	releaseActions := sync.OnceFunc(func() { close(mayReturn) })
+	defer releaseActions()
+	const failingCall, path = `{"function":"app:wait","args":{"Fails":true}}`, protocol.ActionPath + "?heartbeats=true"
+	plainStatus := make(chan int, 1)
+	go func() {
+		plainStatus <- f.send(http.MethodPost, protocol.ActionPath, failingCall, "Authorization", "Bearer "+servertest.AdminToken).status
+	}()
+	<-hasStarted
+
+	responses := map[string]*http.Response{}
+	for expected, call := range map[string]string{`^ +{"value":1}\n$`: `{"function":"app:wait","args":{"Fails":false}}`, `^ +{"error":{"code":"function_error".*}\n$`: failingCall} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.server.GetURL()+path, strings.NewReader(call))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+servertest.AdminToken)
+		response, err := (&http.Client{Timeout: testTimeout}).Do(request) // returns at the first heartbeat
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		responses[expected] = response
+	}
+	releaseActions()
+	for expected, response := range responses {
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Regexp(t, expected, string(body))
+	}
+	require.NotEqual(t, http.StatusOK, <-plainStatus)
 }

@@ -26,7 +26,8 @@ var errRouteFailed = function.NewError(errorcode.FunctionError, "the function fa
 
 // HandleActions adds the routes of actions and of HTTP actions. An action continues if its client disconnects.
 func (g *Gateway) HandleActions(runner *action.Runner) {
-	g.HandleCaller(http.MethodPost, protocol.ActionPath, func(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+	g.HandleCaller(http.MethodPost, protocol.ActionPath, func(plainWriter http.ResponseWriter, request *http.Request, principal auth.Principal) {
+		writer := &heartbeatWriter{ResponseWriter: plainWriter}
 		var memory budget.Account
 		memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
 		defer memory.Close()
@@ -77,12 +78,12 @@ func reserveActionReply(memory *budget.Account, charge *budget.Charge, byteCount
 	return nil
 }
 
-func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter, request *http.Request, principal auth.Principal, memory *budget.Account) protocol.Response {
+func (g *Gateway) serveAction(runner *action.Runner, writer *heartbeatWriter, request *http.Request, principal auth.Principal, memory *budget.Account) protocol.Response {
 	refuse := func(err error) protocol.Response {
 		return protocol.Response{Error: DescribeError(err, principal.IsAdmin)}
 	}
 	var body protocol.ActionCall
-	if err := readJSONBody(writer, request, memory, &body); err != nil {
+	if err := readJSONBody(writer.ResponseWriter, request, memory, &body); err != nil {
 		return refuse(err)
 	}
 	if failure := normalizeCall(&body.Call); failure != nil {
@@ -94,6 +95,9 @@ func (g *Gateway) serveAction(runner *action.Runner, writer http.ResponseWriter,
 		return refuse(failure)
 	}
 	defer g.releaseRequest(&holder, memory, charge)
+	if request.URL.Query().Get(protocol.ActionHeartbeatsParameter) == "true" {
+		defer writer.startHeartbeats(protocol.ActionHeartbeatInterval)()
+	}
 	outcome, err := runner.Call(action.Request{
 		Function: body.Function, Arguments: body.Arguments, ID: body.RequestID, Principal: principal, Caller: memory.GetCaller(), Flow: memory.GetFlow(),
 	})

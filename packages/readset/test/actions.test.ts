@@ -31,10 +31,17 @@ test("an action is in doubt unless the record of its id confirms its last refusa
 
 /** Starts an action on virtual time. Its requests end only when the test answers them, or when their signal aborts. */
 async function startActionInSimulation(t: TestContext) {
-  const requests: { url: string; body: unknown; sendValue(): void }[] = [];
+  const requests: { url: string; body: unknown; sendValue(): void; startBody(): (bytes: Uint8Array | null) => void }[] =
+    [];
   t.mock.method(globalThis, "fetch", (url: string, { body, signal }: RequestInit) => {
     return new Promise((resolve, reject) => {
-      requests.push({ url, body, sendValue: () => resolve(Response.json({ value: url })) });
+      const startBody = () => {
+        let stream!: ReadableStreamDefaultController<Uint8Array>;
+        resolve(new Response(new ReadableStream<Uint8Array>({ start: (controller) => void (stream = controller) })));
+        signal!.addEventListener("abort", () => stream.error(new Error("aborted")));
+        return (bytes: Uint8Array | null) => (bytes === null ? stream.close() : stream.enqueue(bytes));
+      };
+      requests.push({ url, body, sendValue: () => resolve(Response.json({ value: url.split("?")[0] })), startBody });
       signal!.addEventListener("abort", () => reject(new Error("aborted")));
     });
   });
@@ -55,6 +62,37 @@ test("an action is repeated with its id after its server falls silent", async (t
   assert.equal(requests[1]!.body, requests[0]!.body);
   requests[1]!.sendValue();
   assert.equal((await reply).value, "http://second.invalid/v1/action");
+});
+
+for (const isAnswered of [true, false]) {
+  test(`heartbeats keep an action after a silence, until ${isAnswered ? "its answer" : "they stop"}`, async (t) => {
+    const { simulation, requests, reply } = await startActionInSimulation(t);
+    assert.equal(requests[0]!.url, "http://first.invalid/v1/action?heartbeats=true");
+    const sendBytes = requests[0]!.startBody();
+    simulation.silentSocketCount = 1;
+    for (let count = 0; count < 30; count++) {
+      await simulation.advanceTime(2000);
+      sendBytes(Buffer.from(" "));
+    }
+    await simulation.advanceTime(9000);
+    assert.deepEqual([requests.length, simulation.dialedUrls.length > 1], [1, true]);
+    if (isAnswered) {
+      for (const byte of Buffer.from(`{"value":"é"}`)) sendBytes(Uint8Array.of(byte));
+      sendBytes(null);
+    } else {
+      await simulation.advanceTime(2000);
+      assert.equal(requests[1]?.body, requests[0]!.body);
+      requests[1]!.sendValue();
+    }
+    assert.match((await reply).value as string, isAnswered ? /^é$/ : /action$/);
+  });
+}
+
+test("an action reads a response that has no stream", async (t) => {
+  t.mock.method(globalThis, "fetch", () => Promise.resolve({ ok: true, json: () => Promise.resolve({ value: 1 }) }));
+  const findTarget = () => ({ url: "http://server.invalid", token: "", timeMs: 1, server: new ActionServer() });
+  const reply = await runAction({ function: "m:a", args: {} }, { findTarget, isUserKnown: () => true }, []);
+  assert.deepEqual(reply, { value: 1 });
 });
 
 test("an action keeps its answer across a lost connection or a short silence", async (t) => {

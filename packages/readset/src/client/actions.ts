@@ -7,8 +7,9 @@ import { createDatedRequestId, decodeError, type Call, type ErrorBody } from "./
 /** How often an action that waits for a connection looks for one. */
 const CONNECTION_POLL_MS = 25;
 /**
- * How long an action awaits the answer of a server that the client has left for its silence. The silence may be a short
- * outage of the link, and a repeated request cannot get the result of an action that has started.
+ * How long an action awaits each byte of its answer, once the client has left its server for a silence. The silence may
+ * be a short outage of the link, or that of another server behind the same load balancer, and a repeated request cannot
+ * get the result of an action that has started.
  */
 const SILENT_ANSWER_TIMEOUT_MS = 10_000;
 
@@ -74,34 +75,58 @@ export async function runAction(
   }
 }
 
-/** Treats the answer as lost SILENT_ANSWER_TIMEOUT_MS after a silence of the server. */
+/** After a silence of the server, treats the answer as lost once it has stalled for SILENT_ANSWER_TIMEOUT_MS. */
 async function sendRequestWithTimeout(target: ActionTarget, body: string, signal: AbortSignal) {
   const request = new AbortController();
   const abort = () => request.abort();
   signal.addEventListener("abort", abort);
-  const stopWatching = target.server.watch(() => void sleep(SILENT_ANSWER_TIMEOUT_MS, request.signal).then(abort));
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(abort, SILENT_ANSWER_TIMEOUT_MS);
+  };
+  const stopWatching = target.server.watch(restartTimer);
   try {
-    return await sendRequest(target, body, request.signal);
+    return await sendRequest(target, body, request.signal, () => timer !== undefined && restartTimer());
   } finally {
     signal.removeEventListener("abort", abort);
     stopWatching();
-    abort(); // clears the timer
+    clearTimeout(timer);
   }
 }
 
 /** Returns undefined if the answer was lost. */
-async function sendRequest(target: ActionTarget, body: string, signal: AbortSignal): Promise<Answer | undefined> {
+async function sendRequest(
+  target: ActionTarget,
+  body: string,
+  signal: AbortSignal,
+  handleProgress: () => void,
+): Promise<Answer | undefined> {
   const headers = {
     "Content-Type": "application/json",
     ...(target.token && { Authorization: `Bearer ${target.token}` }),
   };
-  const url = `${target.url.replace(/\/+$/, "")}/v1/action`;
+  const url = `${target.url.replace(/\/+$/, "")}/v1/action?heartbeats=true`;
   const response = await fetch(url, { method: "POST", headers, body, signal }).catch(() => undefined);
-  const answer = (await response?.json().catch(() => undefined)) as Answer | null | undefined;
+  const answer = (response && (await readJson(response, handleProgress).catch(() => undefined))) as
+    Answer | null | undefined;
   if (answer?.error?.code !== undefined || (response?.ok && answer && "value" in answer)) return answer;
   if (response === undefined || response.ok || response.status >= 500) return undefined;
   const message = `a proxy has refused /v1/action with the status ${response.status}`;
   return { error: { code: "invalid_request", message, retryable: false } };
+}
+
+/** Calls `handleProgress` for each chunk of the body, unless the response has no stream, as in React Native. */
+async function readJson(response: Response, handleProgress: () => void): Promise<unknown> {
+  const reader = typeof TextDecoder === "undefined" ? undefined : response.body?.getReader?.();
+  if (reader === undefined) return response.json();
+  const decoder = new TextDecoder();
+  let text = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    text += decoder.decode(chunk.value, { stream: true });
+    handleProgress();
+  }
+  return JSON.parse(text);
 }
 
 /** Resolves early when `signal` aborts. */
