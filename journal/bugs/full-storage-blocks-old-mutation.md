@@ -15,6 +15,7 @@ The client that restores a record must learn whether an id was sent, and which. 
 |---|---|
 | Remove the record, and send the mutation from memory | A crash loses it |
 | Remove the "unused" marker, and send an id that is derived from the day | After a crash, the next client cannot tell an id that was never sent from one that committed days ago. It must drop the mutation or risk a second run. [An earlier design](replaced-derived-id-runs-twice.md) of this kind ran one twice |
+| Let the server store the new id, under a hash of the record's key | It must outlive the device's next time offline, which has no bound, so a server could never remove it. Not built |
 | Store a dozen more markers, whose removal encodes the hour of a new id | It works once, costs every offline mutation those writes, and does nothing for the records that exist. A crash between two removals leaves bits that cannot be set again. Not built |
 
 A record of a release without markers offers only its own removal, so for it no rule both sends the mutation and survives a crash. The queue waits instead, and nothing is lost.

@@ -14,5 +14,7 @@
   | About two a second (`GOGC=20` on the nodes) | 35, 45, 33 | 23 to 28 | 394, 268, 275 |
 
   Collections thus did not set the bystanders' delay there, although the copies were about half of the allocation. But one took 0.15 s of CPU, and on the fleet a pass with a collection took 0.9 to 1.8 s, so this does not clear them there.
-- **Not fixed.** A result would have to be a base and its edits, in the scheduler, the patcher, the gateway and the accounting of memory. That was not attempted, and only the fleet could show its gain.
+- **Tried:** writing a patch of unchanged length into the previous text. The known issue's test then finds no copies, but the comparisons of patches through subqueries with runs get wrong results, in Go and in TypeScript.
+  A text is shared without a count of its readers: by the outcomes of subqueries, by the bases of deltas and by unsent results. Not kept.
+- **Not fixed.** A result would have to be a base and its edits, in the scheduler, the patcher, the gateway and the accounting of memory. That was not built, and only the fleet could show its gain.
 - **Test.** `TestBystandersWaitForOneJobOfAHerdThatIsBehindItsSchedule`. `TestKnownIssuePatchesOfAHerdCopyWholeResults` is expected to fail; it shows the copies, and not the delay.
