@@ -53,6 +53,10 @@ type Store interface {
 	// ErrCatalogChanged if the current one is neither expectedVersion nor version. Until the next activation, storage keeps
 	// all that a read at retainedTimestamp needs, unless that is 0.
 	ActivateCatalog(expectedVersion, version uint64, retainedTimestamp Timestamp, timeout time.Duration) error
+	// ActivateCatalogExactly is ActivateCatalog for a version that is a timestamp in the near future. No stamp above it has
+	// expectedVersion, and timestamps skip to it, so all stamps with version are above it. It returns ErrTooLate if
+	// timestamps may have passed it. It requires clusterversion.LifetimeExtensions.
+	ActivateCatalogExactly(expectedVersion, version uint64, retainedTimestamp Timestamp, timeout time.Duration) error
 	// Follow reports every commit above from to observer, one update at a time. All observers share one feed, and are called
 	// one after another, so none may block for long. The feed starts at the first from other than 0. If from is 0, or the feed
 	// has passed it, the first update may reset the whole key space.

@@ -81,7 +81,16 @@ func (a *admin) changeSystemState(change *wire.SystemRequest, timeout time.Durat
 
 // ActivateCatalog implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
 func (a *admin) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
-	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, RetainedTimestamp: retainedTimestamp, IsExplicit: true}
+	return a.activateCatalog(&wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, RetainedTimestamp: retainedTimestamp}, timeout)
+}
+
+// ActivateCatalogExactly implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
+func (a *admin) ActivateCatalogExactly(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	return a.activateCatalog(&wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, RetainedTimestamp: retainedTimestamp, IsExact: true}, timeout)
+}
+
+func (a *admin) activateCatalog(activation *wire.ActivateCatalog, timeout time.Duration) error {
+	activation.IsExplicit = true
 	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
 }
 

@@ -833,6 +833,7 @@ type ActivateCatalog struct {
 	// activates its version by starting.
 	IsExplicit        bool   `protobuf:"varint,3,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
 	RetainedTimestamp uint64 `protobuf:"varint,4,opt,name=retained_timestamp,json=retainedTimestamp,proto3" json:"retained_timestamp,omitempty"` // see kv.Store.ActivateCatalog; 0 below the cluster version LifetimeExtensions
+	IsExact           bool   `protobuf:"varint,5,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`                               // see kv.Store.ActivateCatalogExactly, which fails with TOO_LATE
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -893,6 +894,13 @@ func (x *ActivateCatalog) GetRetainedTimestamp() uint64 {
 		return x.RetainedTimestamp
 	}
 	return 0
+}
+
+func (x *ActivateCatalog) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
 }
 
 // Split asks a leader to start a new region at each of keys, which ascend and lie inside its
@@ -2007,13 +2015,14 @@ const file_cluster_proto_rawDesc = "" +
 	"guardClock\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
-	"\x1a_max_legacy_request_millis\"\xa6\x01\n" +
+	"\x1a_max_legacy_request_millis\"\xc1\x01\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_explicit\x18\x03 \x01(\bR\n" +
 	"isExplicit\x12-\n" +
-	"\x12retained_timestamp\x18\x04 \x01(\x04R\x11retainedTimestamp\"U\n" +
+	"\x12retained_timestamp\x18\x04 \x01(\x04R\x11retainedTimestamp\x12\x19\n" +
+	"\bis_exact\x18\x05 \x01(\bR\aisExact\"U\n" +
 	"\x05Split\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +

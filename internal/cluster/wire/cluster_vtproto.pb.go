@@ -274,6 +274,7 @@ func (m *ActivateCatalog) CloneVT() *ActivateCatalog {
 	r.Version = m.Version
 	r.IsExplicit = m.IsExplicit
 	r.RetainedTimestamp = m.RetainedTimestamp
+	r.IsExact = m.IsExact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1267,6 +1268,16 @@ func (m *ActivateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExact {
+		i--
+		if m.IsExact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RetainedTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedTimestamp))
@@ -2587,6 +2598,9 @@ func (m *ActivateCatalog) SizeVT() (n int) {
 	}
 	if m.RetainedTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedTimestamp))
+	}
+	if m.IsExact {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4363,6 +4377,26 @@ func (m *ActivateCatalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

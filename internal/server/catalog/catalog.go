@@ -9,7 +9,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -325,10 +325,28 @@ func (c *Catalog) transact(base *program, body mutation.Body) error {
 // errVersionTaken means that a concurrent caller of publish got the same stamp.
 var errVersionTaken = errors.New("another record has this catalog version")
 
+// A version that lengthens a lifetime is its extension time, so no run under the old lifetime may have a later timestamp: it could
+// see a row as expired that then returns. Such a version is ahead of its stamp by a lead, which must cover the commit of its record.
+const (
+	firstVersionLead = 100 * time.Millisecond
+	maxVersionLead   = 4 * storageTimeout
+	// maxActivationSkip bounds the unused part of a lead, by which timestamps skip ahead. A failover of the oracle skips as far.
+	maxActivationSkip = time.Second
+)
+
 // publish makes next the successor of base, and returns its version. A release without an ID gets
 // that version. The writes of listWrites, which may be nil, are committed with the record.
 // If ctx ends while storage delays that commit, base stays current.
 func (c *Catalog) publish(ctx context.Context, base *program, next record, listWrites mutation.Body) (version uint64, err error) {
+	for lead := firstVersionLead; ; lead = min(2*lead, maxVersionLead) {
+		if version, err = c.attemptPublication(ctx, base, next, listWrites, lead); !errors.Is(err, kv.ErrTooLate) {
+			return version, err
+		}
+	}
+}
+
+// attemptPublication is publish, except that it fails with kv.ErrTooLate if next lengthens a lifetime and lead is too short.
+func (c *Catalog) attemptPublication(ctx context.Context, base *program, next record, listWrites mutation.Body, lead time.Duration) (version uint64, err error) {
 	next.FormatVersion = next.getFormatVersion()
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
 	if err := c.guardClock(base.record, &next); err != nil {
@@ -341,6 +359,11 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 	}
 	version = at.Timestamp
 	next.indexVerification = c.advanceVerification(base.record, &next)
+	activateCatalog, activationTime := c.Store.ActivateCatalog, time.Now()
+	if startsExtension(base.record, &next) {
+		version += kv.Timestamp(lead.Microseconds())
+		activateCatalog, activationTime = c.Store.ActivateCatalogExactly, activationTime.Add(lead-maxActivationSkip)
+	}
 	next.PreviousVersion, next.StaleExpiries = &base.version, findStaleExpiries(base.record, &next, version)
 	next.exactHistory = c.advanceHistory(base, version)
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
@@ -355,10 +378,13 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, listW
 		}
 		return append(writes, written), err
 	})
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	if err == nil {
+		err = sleep(ctx, time.Until(activationTime))
+	}
+	if err != nil {
 		return 0, err
 	}
-	return version, c.Store.ActivateCatalog(base.version, version, next.StaleExpiries.getFirstExtensionTime(), storageTimeout)
+	return version, activateCatalog(base.version, version, next.StaleExpiries.getFirstExtensionTime(), storageTimeout)
 }
 
 func (r record) assignIDs(version uint64) record {

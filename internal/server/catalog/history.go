@@ -10,7 +10,7 @@ import (
 
 // SchemaVersion is a schema that describes the rows from Timestamp on.
 //
-// Storage does not keep when a catalog version was activated. But a version is the timestamp at which it was proposed, and from then
+// Storage does not keep when a catalog version was activated. But a version is a timestamp between its proposal and its activation, and from then
 // until its activation, every row is valid both in its schema and in the previous schema, with the same column ids.
 type SchemaVersion struct {
 	Timestamp kv.Timestamp
@@ -64,6 +64,7 @@ func ListActivations(store kv.Store, from, to kv.Stamp) (activations []kv.Stamp,
 		if timestamps := writes[0].Timestamps; len(timestamps) > 0 {
 			activation.Timestamp = timestamps[0]
 		}
+		activation.Timestamp = max(activation.Timestamp, at.CatalogVersion+1) // a version may be ahead of its record
 		activations = slices.Insert(activations, 0, activation)
 		if at, err = stored.findPrevious(at.CatalogVersion); err != nil {
 			return nil, err

@@ -67,6 +67,12 @@ func findStaleExpiries(previous, next *record, version uint64) staleExpiries {
 	return stale
 }
 
+// startsExtension reports whether the catalog version of next becomes an extension time.
+func startsExtension(previous, next *record) bool {
+	const version = math.MaxUint64
+	return slices.Contains(slices.Collect(maps.Values(findStaleExpiries(previous, next, version).ExtensionTimes)), version)
+}
+
 // checkNoSecondExtension refuses a longer lifetime for a table whose rewrite is extending rows. That rewrite could not tell
 // which of them had expired under the lifetime in between.
 func (r *record) checkNoSecondExtension(next *release) error {

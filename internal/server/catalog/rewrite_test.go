@@ -136,6 +136,11 @@ func (s retainingStore) ActivateCatalog(expectedVersion, version uint64, retaine
 	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
 }
 
+func (s retainingStore) ActivateCatalogExactly(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	s.retainedTimestamps.Store(version, retainedTimestamp)
+	return s.Store.ActivateCatalogExactly(expectedVersion, version, retainedTimestamp, timeout)
+}
+
 func (s retainingStore) getRetainedTimestamp() any {
 	timestamp, _ := s.retainedTimestamps.Load(s.GetNewestStamp().CatalogVersion)
 	return timestamp
@@ -152,6 +157,60 @@ func TestStorageKeepsExpiredRowsUntilTheirRewriteEnds(t *testing.T) {
 		require.Equal(t, c.getOffersTable().ExtensionTime, store.getRetainedTimestamp())
 	}))
 	require.Equal(t, kv.Timestamp(0), store.getRetainedTimestamp())
+}
+
+// extensionHookStore calls beforeExtension ahead of each activation that retains a timestamp.
+type extensionHookStore struct {
+	kv.Store
+	beforeExtension func()
+}
+
+func (s extensionHookStore) ActivateCatalog(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	if retainedTimestamp != 0 {
+		s.beforeExtension()
+	}
+	return s.Store.ActivateCatalog(expectedVersion, version, retainedTimestamp, timeout)
+}
+
+func (s extensionHookStore) ActivateCatalogExactly(expectedVersion, version uint64, retainedTimestamp kv.Timestamp, timeout time.Duration) error {
+	s.beforeExtension()
+	return s.Store.ActivateCatalogExactly(expectedVersion, version, retainedTimestamp, timeout)
+}
+
+func TestLongerLifetimeRevivesNoRowThatExpiredBeforeItsActivation(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newOfferCluster(t, "1h")
+			c.mustPutOffers(0, 1, 0)
+			c.Close()
+			beforeExtension := sync.OnceFunc(func() {
+				c.mustPutOffers(1, 2, time.Hour-delay/2)
+				time.Sleep(delay)
+				_, err := c.putOffers(3, 1, 1, 0) // takes the code of row 1
+				require.NoError(t, err)
+				c.MustCall(t, "offers:remove", `{"ID":2}`)
+				c.requireCount(2)
+			})
+			c.Node = catalogtest.Start(t, catalog.Config{Store: extensionHookStore{c.store, beforeExtension}, LoadBundle: loadOfferApp})
+			require.NoError(t, c.deploy("3h", false))
+			c.requireCount(2)
+			c.advanceClock(2 * time.Hour)
+			c.requireCount(2)
+		})
+	}
+}
+
+func TestActivationOfALongerLifetimeIsListedAboveItsExtensionTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newOfferCluster(t, "1h")
+		c.mustPutOffers(0, 600, 0)
+		from := c.store.GetNewestStamp()
+		require.NoError(t, c.deployWithHook("3h", func() {
+			activations, err := catalog.ListActivations(c.store, from, c.store.GetNewestStamp())
+			require.NoError(t, err)
+			require.Equal(t, c.getOffersTable().ExtensionTime+1, activations[len(activations)-1].Timestamp)
+		}))
+	})
 }
 
 func TestRefusedLongerLifetimeNeverTakesEffect(t *testing.T) {

@@ -68,7 +68,7 @@ func TestConversionsKeepEveryField(t *testing.T) {
 		if request, field := (&wire.SystemRequest{}), fields.Get(index); field.Name() != "raise_ceiling" {
 			request.ProtoReflect().Set(field, fillValue(request.ProtoReflect().NewField(field), new(int)))
 			if activation := request.GetActivateCatalog(); activation != nil {
-				activation.IsExplicit = false // only the leader checks it
+				activation.IsExplicit, activation.IsExact = false, false // only the leader uses them
 			}
 			requireSameBytes(t, request, NewSystemChange(request))
 		}

@@ -82,6 +82,8 @@ type issuer struct {
 	fence           kv.Timestamp
 	grants          grantTable
 	intents         intentLog
+	// pendingVersion, unless 0, bounds the timestamps while CatalogVersion stays the same; see BeginExactActivation.
+	pendingVersion uint64
 	// pushes are the grants for the nodes that are not being answered, by address.
 	pushes []addressedGrants
 }
@@ -108,6 +110,12 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 		s.issuer = &issuer{sequence: NewSequence(settings.Ceiling), fence: settings.Ceiling, intents: intentLog{floor: settings.Ceiling, maxBytes: cmp.Or(settings.MaxIntentBytes, defaultMaxIntentBytes)}}
 	}
 	i := s.issuer
+	if settings.CatalogVersion != i.CatalogVersion {
+		if settings.CatalogVersion == i.pendingVersion {
+			i.sequence.SkipTo(i.pendingVersion)
+		}
+		i.pendingVersion = 0
+	}
 	i.Settings, i.settingsTime, i.intents.terms = settings, now, settings.Terms
 	i.updateClock(now)
 	i.sequence.SkipTo(settings.SkippedTo)
@@ -119,6 +127,20 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 		return next
 	}
 	return 0
+}
+
+// BeginExactActivation makes version, which is also a timestamp, the bound between the stamps of expectedVersion and its own. It reports
+// false if that is too late. Otherwise the caller must propose a ceiling of at least version, and then the activation: no timestamp
+// exceeds version until Update has another catalog version.
+func (s *Server) BeginExactActivation(expectedVersion, version uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	i := s.issuer
+	if i == nil || i.CatalogVersion != expectedVersion || i.sequence.GetLast() > version || i.pendingVersion != 0 && i.pendingVersion != version {
+		return false
+	}
+	i.pendingVersion = version
+	return true
 }
 
 // GetNewest returns the last stamp that was issued here, or nil if the server does not issue any.
@@ -140,7 +162,7 @@ func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
 	if clock != 0 {
 		clock += kv.Timestamp(min(now-i.settingsTime, idleInterval).Microseconds())
 	}
-	if _, isIssued := i.sequence.Issue(count, clock, i.Ceiling); !isIssued {
+	if _, isIssued := i.sequence.Issue(count, clock, min(i.Ceiling, cmp.Or(i.pendingVersion, i.Ceiling))); !isIssued {
 		return 0
 	}
 	i.issueTime = now

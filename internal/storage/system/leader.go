@@ -158,6 +158,14 @@ func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Me
 		reply(wire.NewFailure(wire.Failure_INVALID, "cluster version %d exceeds the latest, which is %d", version, clusterversion.Latest).ToMessage())
 		return
 	}
+	if activation := request.GetActivateCatalog(); activation.GetIsExact() && activation.ExpectedVersion == l.State.System.CatalogVersion {
+		if !l.hasRaisedCeiling || !l.Oracle.BeginExactActivation(activation.ExpectedVersion, activation.Version) {
+			reply(wire.NewFailure(wire.Failure_TOO_LATE, "catalog version %d cannot start at that timestamp", activation.Version).ToMessage())
+			return
+		}
+		// The next leader must also start above the version. An earlier ceiling has recorded this term.
+		l.Propose(&format.SystemChange{Change: &format.SystemChange_RaiseCeiling{RaiseCeiling: activation.Version}}, func(*wire.Failure) {})
+	}
 	change := format.NewSystemChange(request)
 	// A replaced store may have missed a change of its state. The entry carries the state, so that every release applies the same.
 	if join := change.GetJoin(); join != nil {

@@ -302,6 +302,23 @@ func (*Store) Reserve(*kv.Transaction, time.Duration, time.Duration) (kv.Timesta
 func (s *Store) ActivateCatalog(expectedVersion, catalogVersion uint64, _ kv.Timestamp, _ time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.activateCatalog(expectedVersion, catalogVersion)
+}
+
+// ActivateCatalogExactly implements kv.Store.
+func (s *Store) ActivateCatalogExactly(expectedVersion, catalogVersion uint64, _ kv.Timestamp, _ time.Duration) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.newest.CatalogVersion == expectedVersion {
+		if s.newest.Timestamp > catalogVersion {
+			return kv.ErrTooLate
+		}
+		s.newest.Timestamp = catalogVersion
+	}
+	return s.activateCatalog(expectedVersion, catalogVersion)
+}
+
+func (s *Store) activateCatalog(expectedVersion, catalogVersion uint64) error {
 	if s.newest.CatalogVersion != expectedVersion && s.newest.CatalogVersion != catalogVersion {
 		return kv.ErrCatalogChanged
 	}
