@@ -13,6 +13,12 @@ like one whose record is deleted, and no failure is cached.
 
 **Rejected.** Clearing `boundBundle` in place: `FindFunction` reads it after `GetProgram` has returned.
 
-**Cost.** A call that is two bundles behind waits for a load. A server still holds the previous bundle until the next load, and a deploy needs memory for two.
+**Cost.** A call that is two bundles behind waits for a load. A deploy needs memory for two.
 
 **Tests.** `TestReplacedBundlesAreFreedBeforeTheNextLoad`, `TestCallsUnderAReplacedVersionKeepTheirCode`.
+
+## The previous bundle stayed until the next deploy
+
+After the second deploy of that app, an idle server had a live heap of 640 MiB instead of 324, which left little for its cache and for large calls.
+Maintenance now unloads replaced code 30 s after it has deleted that version, when no snapshot under it can still commit. The live heap was then 324 MiB again. Resident memory follows only as the runtime returns free pages.
+`TestReplacedBundleIsFreedWithoutAnotherLoad` shows it.

@@ -53,7 +53,7 @@ func (c *Catalog) findBundle(stored component) *storedBundle {
 	return &storedBundle{catalog: c, component: stored}
 }
 
-// unloadReplacedBundles precedes the load of next, which is nil for the bundle of a deploy. It makes the code that the newest
+// unloadReplacedBundles precedes the load of next, which is nil for the bundle of a deploy, or for none. It makes the code that the newest
 // program does not have collectable, so that this code cannot take the memory of the load. A caller that holds an older program
 // keeps its code, and a later call under that version loads it again.
 func (c *Catalog) unloadReplacedBundles(next *storedBundle) {

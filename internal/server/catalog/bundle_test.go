@@ -13,14 +13,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -208,6 +211,33 @@ func TestReplacedBundlesAreFreedBeforeTheNextLoad(t *testing.T) {
 			require.Equal(t, `"`+name+`"`, node.MustCall(t, "items:version", ""))
 		}
 	}
+}
+
+func TestReplacedBundleIsFreedWithoutAnotherLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
+		var codes sync.Map // the last weak.Pointer[retainingCode] of each bundle
+		node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+			code, err := loadBundle(bundle)
+			retaining := &retainingCode{code}
+			codes.Store(string(bundle), weak.Make(retaining))
+			return retaining, err
+		}})
+		isLoaded := func(bundle string) bool {
+			runtime.GC()
+			code, _ := codes.Load(bundle)
+			return code.(weak.Pointer[retainingCode]).Value() != nil
+		}
+		for _, bundle := range []string{"plain", "plain2"} {
+			require.NoError(t, c.deploy(node, bundle))
+			require.Equal(t, `"`+bundle+`"`, node.MustCall(t, "items:version", ""))
+		}
+		time.Sleep(20 * time.Second)
+		require.True(t, isLoaded("plain"), "a mutation may still run under the previous version")
+		time.Sleep(20 * time.Second)
+		require.False(t, isLoaded("plain"))
+		require.True(t, isLoaded("plain2"))
+	})
 }
 
 // storeWithDeletedVersion finds no immutable key under deletedVersion, like a replica that has applied their deletion.

@@ -17,6 +17,8 @@ import (
 const (
 	maintenanceInterval = time.Second
 	deleteBatchSize     = 2000
+	// replacedCodeLifetime is how long the code of a deleted version stays loaded. It exceeds the age of any snapshot that can commit.
+	replacedCodeLifetime = 30 * time.Second
 )
 
 // maintain finishes schema changes whose server died, and deletes what no version uses. It reads
@@ -26,11 +28,16 @@ func (c *Catalog) maintain(ctx context.Context) {
 		maintainedVersion        uint64
 		maintainedClusterVersion clusterversion.Version
 		delay                    time.Duration
+		unloadTime               time.Time // of the code that maintainedVersion has replaced, or zero
 	)
 	for sleep(ctx, delay) == nil {
 		delay = maintenanceInterval/2 + rand.N(maintenanceInterval)
 		at, clusterVersion := c.Store.GetNewestStamp(), c.Store.GetClusterVersion()
 		if at.CatalogVersion == 0 || at.CatalogVersion == maintainedVersion && clusterVersion == maintainedClusterVersion {
+			if !unloadTime.IsZero() && time.Now().After(unloadTime) {
+				unloadTime = time.Time{}
+				c.unloadReplacedBundles(nil)
+			}
 			continue
 		}
 		current, err := c.getProgram(at)
@@ -46,6 +53,7 @@ func (c *Catalog) maintain(ctx context.Context) {
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
 				maintainedVersion, maintainedClusterVersion = current.version, clusterVersion
+				unloadTime = time.Now().Add(replacedCodeLifetime)
 				for _, message := range describeDuplicates(current.record.Duplicates) {
 					c.Logger.Error("a unique index is damaged", "problem", message)
 				}
