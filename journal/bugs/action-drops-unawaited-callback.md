@@ -30,3 +30,11 @@
   that relies on that rule, so running the timers ahead to see whether they lead to a call would not separate them either.
 - **Cost.** The answer waits for the calls of that code, also for the rest of a `Promise.all` whose rejection the handler has caught, and for a `fetch` that a library such as RxJS has timed out without aborting it.
 - **Test.** The same file. `TestActionFailsIfNothingHandlesACallAfterItsEnd` expected an ignored chain and `Promise.all` to fail; they now complete, and it uses the loser of a race.
+
+## Drops without a warning
+
+- **Symptom.** The log said nothing if the dropped code was the loser of a race, a `catch` callback, a job in a library's queue, or the callback of the timer itself.
+- **Cause.** The warning depended on the tracked promises, which do not include those.
+- **Fix.** Whatever waits for a timer, that timer is pending when the action returns, so this is logged. The timer of `AbortSignal.timeout` is exempt, since an app cannot clear it.
+- **Cost.** The timeout of a race that is never cleared is logged too. So each function has this warning at most once a minute on a server.
+- **Test.** `TestDroppedTimerIsLoggedOnceForRepeatedRuns`.

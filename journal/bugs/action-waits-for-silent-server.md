@@ -15,6 +15,9 @@ Ending them at once was rejected: a phone leaves its server at each outage of 2 
 A race without a hello counts as a silence if it takes its whole 10 s, or once refusals have lasted for the hour that an action may take. A first limit of 5 minutes lost the result of a long action after a Go upgrade, as an independent test showed. It counts only while the client's current connection works.
 The call is thus repeated at most 30 s after a pause. That costs one handshake per 10 s for each former server with pending actions.
 
+A server that is paused after it has closed its listener refuses dials, and would so hold an action for that hour. But a server closes its listener only after its actions have ended: after SIGTERM, it did so
+10 ms after the answer of an action of 16 s, and after that of one which it interrupted. Only a pause while it writes such an answer remains.
+
 | Rejected | Why |
 |---|---|
 | A deadline | An action may run for an hour |

@@ -10,3 +10,11 @@
 - **Weighed, not built:** `limit_exceeded` for direct calls too. A client would then give up a mutation that fits a moment later. Its retries have a backoff already.
 - **Cost:** A job with a heap above 64 MiB can use up its attempts while other work fills the process. With less than 64 MiB free, a refusal counts as overload and is retried at once.
 - **Tests:** `TestOnlyTheDominantHeapIsOversized`, `TestOversizedRunIsReportedAndBacksOff` and `TestOversizedRunIsAFailureOfItsJob`.
+
+## Each retry kept the process full
+
+- **Cause:** The first refused run waits a second while the others end. An oversized run did so even without others, and the process refused every large heap meanwhile.
+- **Fix:** A heap of at least 64 MiB has that wait only while another large heap exists, of a query, a mutation, an action or a load.
+- **Result:** In two alternating runs of the same load on two cores, 28 of 85 and 30 of 87 other calls were refused before, and 0 of 89 and 1 of 90 after. The server's CPU time fell from 25 to 12 s.
+- **Cost:** Such a run no longer waits for memory that Go code frees within that second. It still waits for the guard's two collections.
+- **Test:** `TestOversizedHeapWaitsOnlyWhileAnotherLargeHeapExists`.

@@ -3,6 +3,7 @@ package action_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,6 +103,30 @@ func TestActionEndsBeforeCodeThatItAbandons(t *testing.T) {
 			require.Empty(t, f.listJobs())
 			if test.hasWarning {
 				require.Contains(t, f.log.String(), "is an await missing?")
+			}
+		})
+	}
+}
+
+func TestDroppedTimerIsLoggedOnceForRepeatedRuns(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		body          string
+		expectedCount int
+	}{
+		"loser of a race": {`await Promise.race([read(), sleep(1e6).then(schedule)]);`, 1},
+		"catch callback":  {`new Promise((_, reject) => setTimeout(reject, 1e6)).catch(schedule);`, 1},
+		"queue":           {`const queue = [schedule]; setTimeout(() => queue.pop()(), 1e6);`, 1},
+		"interval":        {`setInterval(schedule, 1e6);`, 1},
+		"cleared timer":   {`clearTimeout(setTimeout(schedule, 1e6)); await sleep(1);`, 0},
+		"fetch deadline":  {`await (await fetch(url + "/echo", { signal: AbortSignal.timeout(1e6) })).text();`, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := deployHandler(t, "", test.body)
+			for range 2 {
+				f.requireAction(f.admin, "app:run", nil, "null")
+				require.Equal(t, test.expectedCount, strings.Count(f.log.String(), "ended with a pending timer"))
 			}
 		})
 	}

@@ -20,6 +20,9 @@ import (
 // snapshot is half of the memory of a waiting action.
 const snapshotLifetime = 2 * time.Second
 
+// timerWarningInterval limits the warnings of one function, since the timeout of a race leaves a timer in every run.
+const timerWarningInterval = time.Minute
+
 // actionRun is the state of one run of an action. Only the goroutine of the run uses it.
 type actionRun struct {
 	*function.ActionCall
@@ -32,6 +35,7 @@ type actionRun struct {
 	refusedCallIDs []int // whose promises are not rejected yet
 	// hasAbandonedCode tells that a call was refused, or that pending work was not resumed.
 	hasAbandonedCode bool
+	hasDroppedTimer  bool // of the app
 
 	calls       map[int]*actionCall // by id, until they are settled
 	lastCallID  int
@@ -135,6 +139,10 @@ func (f *boundFunction) runAction(call *function.Call) (function.Outcome, error)
 	}
 	if state.hasAbandonedCode && outcome.Value != nil {
 		f.program.code.logger.Warn("an action ended before code that it had not awaited, whose further calls were not made; is an await missing?", "function", f.name)
+	} else if state.hasDroppedTimer && outcome.Value != nil {
+		f.timerWarnings.Do(func() {
+			f.program.code.logger.Warn("an action ended with a pending timer, so the code that waits for it did not run; await that code, or clear the timer", "function", f.name)
+		})
 	}
 	return outcome, err
 }
@@ -223,11 +231,20 @@ func (i *instance) awaitResult(promise quickjs.Value, err error) (quickjs.Value,
 		}
 		if resultErr != nil || len(i.action.calls) == 0 {
 			i.action.hasAbandonedCode = i.action.hasAbandonedCode || work != quickjs.NoWork
+			if resultErr == nil {
+				resultErr = i.recordDroppedTimer()
+			}
 			return result, resultErr
 		}
 		err = i.awaitRemainingCall()
 	}
 	return quickjs.Undefined, err
+}
+
+func (i *instance) recordDroppedTimer() error {
+	hasTimer, err := i.callExport(i.actionRuntime, "hasAppTimer")
+	i.action.hasDroppedTimer = hasTimer.IsTrue()
+	return err
 }
 
 // resumeWork handles one event after the handler has returned, or returns quickjs.ErrPending if work is not to be resumed.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/server/function"
@@ -257,7 +258,8 @@ func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 			name := loaded.getFunctionName(index)
 			bound.functions[name] = &boundFunction{
 				program: bound, module: loaded, index: index, name: name, kind: declared.Kind, instances: instances,
-				version: xxh3.HashString(fmt.Sprintf("%s %x %x", name, loaded.codeHash, tables.Hash)),
+				timerWarnings: rate.Sometimes{Interval: timerWarningInterval},
+				version:       xxh3.HashString(fmt.Sprintf("%s %x %x", name, loaded.codeHash, tables.Hash)),
 			}
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
@@ -15,10 +17,12 @@ import (
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
+const defaultHeapBudgetBytes = 2 << 30
+
 // defaultLimits apply to each run, and to the evaluation of each module.
 var defaultLimits = quickjs.Limits{
 	MemoryBytes: 512 << 20,
-	Budget:      &quickjs.MemoryBudget{LimitBytes: 2 << 30, SmallLimitBytes: 1 << 30},
+	Budget:      &quickjs.MemoryBudget{LimitBytes: defaultHeapBudgetBytes, SmallLimitBytes: 1 << 30, Others: []*quickjs.MemoryBudget{actionHeapBudget, loadHeapBudget}},
 	StackDepth:  4096,
 	RunTime:     5 * time.Second,
 }
@@ -26,10 +30,10 @@ var defaultLimits = quickjs.Limits{
 // actionHeapBudget keeps waiting actions from using up the heaps of queries and mutations. It only bounds growth between two
 // waits, since package action limits the memory of the actions that wait. An action may have had effects, so it waits for memory
 // that is in use.
-var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes, WaitTime: 5 * time.Second}
+var actionHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultHeapBudgetBytes, WaitTime: 5 * time.Second}
 
 // loadHeapBudget keeps the runs in progress from failing the load of a module, whose functions would then be unavailable.
-var loadHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultLimits.Budget.LimitBytes, WaitTime: 5 * time.Second}
+var loadHeapBudget = &quickjs.MemoryBudget{LimitBytes: defaultHeapBudgetBytes, WaitTime: 5 * time.Second}
 
 var heapBudgetSetting sync.Once
 
@@ -76,6 +80,8 @@ type boundFunction struct {
 	kind      function.Kind
 	version   uint64
 	instances *instancePool // of the module
+
+	timerWarnings rate.Sometimes
 }
 
 func (f *boundFunction) Kind() function.Kind { return f.kind }

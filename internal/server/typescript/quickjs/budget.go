@@ -1,6 +1,7 @@
 package quickjs
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,9 @@ type MemoryBudget struct {
 	SmallLimitBytes int64
 	// WaitTime is how long a run waits for memory that LimitBytes or the process refuses. Runs that wait keep their heaps,
 	// so one of them may then exceed LimitBytes.
-	WaitTime                  time.Duration
+	WaitTime time.Duration
+	// Others are the other budgets of the process, whose heaps may free the memory that a run waits for.
+	Others                    []*MemoryBudget
 	usedBytes, smallUsedBytes atomic.Int64
 	preferred                 atomic.Pointer[resources] // of the run that waits where the others end; see awaitMemory
 }
@@ -115,27 +118,39 @@ func (vm *VM) awaitProcessMemory(tryAllocate func() bool) {
 		return
 	}
 	hasWaitedForOthers := vm.budget.preferred.Load() == vm.resources
-	if hasWaitedForOthers && vm.borrowedBytes >= len(vm.arena)/minOversizedDivisor && 2*int64(vm.borrowedBytes) > vm.budget.usedBytes.Load() {
+	if hasWaitedForOthers && vm.hasOversizedBytes() && 2*int64(vm.borrowedBytes) > vm.budget.usedBytes.Load() {
 		vm.abortForBudget(ErrOversizedHeap)
 	}
 	vm.abortForBudget(ErrBudgetExhausted)
 }
 
+func (vm *VM) hasOversizedBytes() bool { return vm.borrowedBytes >= len(vm.arena)/minOversizedDivisor }
+
+// isOnlyLargeHeap reports whether no other run has more than a small heap to free.
+func (vm *VM) isOnlyLargeHeap() bool {
+	return vm.budget.usedBytes.Load() == int64(vm.borrowedBytes) &&
+		!slices.ContainsFunc(vm.budget.Others, func(other *MemoryBudget) bool { return other.usedBytes.Load() > 0 })
+}
+
 // awaitMemory reports whether tryAllocate succeeds within MemoryBudget.WaitTime, which is not run time. Runs that all end at a refusal
-// would displace each other without end, so the first of them waits longer, while the others end.
+// would displace each other without end, so the first of them waits longer, while the others end. An oversized heap that has no others
+// does not, since it keeps the process full.
 func (vm *VM) awaitMemory(tryAllocate func() bool) bool {
 	const preferredWaitTime, retryInterval = time.Second, 5 * time.Millisecond
 	defer vm.watchdog.isWaiting.Store(vm.watchdog.isWaiting.Swap(true))
-	for startTime := time.Now(); !tryAllocate(); time.Sleep(retryInterval) {
+	for startTime := time.Now(); ; time.Sleep(retryInterval) {
+		hasOthers := !vm.hasOversizedBytes() || !vm.isOnlyLargeHeap() // before the attempt, during which the last of them may end
+		if tryAllocate() {
+			return true
+		}
 		waitTime := vm.budget.WaitTime
-		if vm.budget.preferred.CompareAndSwap(nil, vm.resources) || vm.budget.preferred.Load() == vm.resources {
+		if isPreferred := vm.budget.preferred.CompareAndSwap(nil, vm.resources) || vm.budget.preferred.Load() == vm.resources; isPreferred && hasOthers {
 			waitTime += preferredWaitTime
 		}
 		if time.Since(startTime) >= waitTime {
 			return false
 		}
 	}
-	return true
 }
 
 func (vm *VM) abortForBudget(cause error) {

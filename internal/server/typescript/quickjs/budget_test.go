@@ -1,14 +1,13 @@
 package quickjs
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestOnlyTheDominantHeapIsOversized(t *testing.T) {
@@ -47,24 +46,40 @@ func TestOnlyTheDominantHeapIsOversized(t *testing.T) {
 	}
 }
 
-// No other run can free memory meanwhile. See journal/bugs/oversized-heap-retries-forever.md.
-func TestKnownIssueOversizedHeapKeepsAFullProcessWaiting(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		limits := testLimits
-		limits.Budget = &MemoryBudget{LimitBytes: 1 << 30}
-		vm, function := loadFunction(t, limits, `export default () => new ArrayBuffer(30 << 20)`)
-		defer vm.Close()
-		startTime := time.Now()
-		require.Equal(t, ErrOversizedHeap, vm.Run(func() error {
-			_, err := vm.Call(function, Undefined)
-			require.NoError(t, err)
-			vm.awaitProcessMemory(func() bool { return false })
-			return nil
-		}))
-		if heldTime := time.Since(startTime); heldTime > 250*time.Millisecond {
-			violation = fmt.Errorf("the only large heap stayed for %v in a process without free memory", heldTime)
-		}
-	})
-	knownissue.ExpectFailure(t, violation)
+func TestOversizedHeapWaitsOnlyWhileAnotherLargeHeapExists(t *testing.T) {
+	const otherRunTime = 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		heapBytes, ownBudgetBytes, otherBudgetBytes int64
+		expectedWaitTime                            time.Duration
+	}{
+		"the only large heap":         {heapBytes: 30 << 20},
+		"beside a heap of its budget": {heapBytes: 30 << 20, ownBudgetBytes: 10 << 20, expectedWaitTime: otherRunTime},
+		"beside an action":            {heapBytes: 30 << 20, otherBudgetBytes: 10 << 20, expectedWaitTime: otherRunTime},
+		"below an eighth of the heap": {heapBytes: 5 << 20, expectedWaitTime: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limits, other := testLimits, &MemoryBudget{}
+				limits.Budget = &MemoryBudget{LimitBytes: 1 << 30, Others: []*MemoryBudget{other}}
+				vm, function := loadFunction(t, limits, fmt.Sprintf(`export default () => new ArrayBuffer(%d)`, test.heapBytes))
+				defer vm.Close()
+				limits.Budget.usedBytes.Add(test.ownBudgetBytes)
+				other.usedBytes.Add(test.otherBudgetBytes)
+				defer time.AfterFunc(otherRunTime, func() {
+					limits.Budget.usedBytes.Add(-test.ownBudgetBytes)
+					other.usedBytes.Add(-test.otherBudgetBytes)
+				}).Stop()
+				startTime := time.Now()
+				err := vm.Run(func() error {
+					_, err := vm.Call(function, Undefined)
+					require.NoError(t, err)
+					vm.awaitProcessMemory(func() bool { return false })
+					return nil
+				})
+				require.ErrorIs(t, err, ErrBudgetExhausted)
+				require.Equal(t, test.heapBytes == 30<<20, errors.Is(err, ErrOversizedHeap))
+				require.InDelta(t, test.expectedWaitTime, time.Since(startTime), float64(10*time.Millisecond))
+			})
+		})
+	}
 }

@@ -1,8 +1,14 @@
 import { createDomException } from "../web/host.js";
+import type { Timers } from "./timers.js";
 
 type Listener = ((event: object) => void) | { handleEvent(event: object): void };
 
 let abortSignal: (signal: AbortSignal, reason: unknown) => void;
+let timers: Timers;
+
+export function setSignalTimers(runTimers: Timers): void {
+  timers = runTimers;
+}
 
 export class AbortSignal {
   onabort: ((event: object) => void) | null = null;
@@ -32,7 +38,10 @@ export class AbortSignal {
 
   static timeout(delayMs: number): AbortSignal {
     const signal = new AbortSignal();
-    setTimeout(() => abortSignal(signal, createDomException("The operation timed out", "TimeoutError")), delayMs);
+    timers.startDeadline(
+      () => abortSignal(signal, createDomException("The operation timed out", "TimeoutError")),
+      delayMs,
+    );
     return signal;
   }
 

@@ -7,7 +7,7 @@ import type { Host } from "../host.js";
 import { defineBuiltIn, defineLazyGlobals } from "../platform.js";
 import { createScheduler, getFunctionName } from "../scheduler.js";
 import { tagClasses } from "../web/host.js";
-import { AbortController, AbortSignal } from "./abort.js";
+import { AbortController, AbortSignal, setSignalTimers } from "./abort.js";
 import { Headers } from "./headers.js";
 import type { ActionHost, Content, FetchResult, Operations, RequestHead, ResponseHead } from "./host.js";
 import {
@@ -43,6 +43,7 @@ export function install(baseHost: Host, actionHost: ActionHost, { auth }: QueryC
   );
   defineLazyGlobals(["CustomEvent", "Event", "EventTarget"], () => createGlobals("events"));
   timers = new Timers(host);
+  setSignalTimers(timers);
   const globals = {
     ...tagClasses({ AbortController, AbortSignal, Headers, Request, Response }),
     fetch,
@@ -131,6 +132,10 @@ export function receiveHead(id: number, head: ResponseHead): void {
 
 export function runNextTimer(stopsIntervals: boolean): number {
   return timers.runNext(stopsIntervals);
+}
+
+export function hasAppTimer(): boolean {
+  return timers.hasAppTimer();
 }
 
 async function fetch(input: unknown, init?: RequestInit): Promise<Response> {

@@ -4,6 +4,8 @@ interface Timer {
   readonly callback: () => void;
   readonly intervalMs: number | undefined;
   dueTime: number;
+  /** The timer is that of `AbortSignal.timeout`, which an app cannot stop. */
+  isDeadline?: boolean;
 }
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
@@ -29,6 +31,15 @@ export class Timers {
       dueTime: this.#host.getElapsedTime() + delayMs,
     });
     return this.#lastId;
+  }
+
+  startDeadline(callback: () => void, delay: unknown): void {
+    this.#timers.get(this.start(callback, delay, [], false))!.isDeadline = true;
+  }
+
+  hasAppTimer(): boolean {
+    for (const { isDeadline } of this.#timers.values()) if (!isDeadline) return true;
+    return false;
   }
 
   stop(id: unknown): void {
