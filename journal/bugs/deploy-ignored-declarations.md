@@ -16,5 +16,7 @@
 - **Rejected:** Deploying those files would publish functions that were not served before, and compile the files of a front end.
 - **Regression:** An independent test found valid apps that the first version refused: a page that imports a module and calls any `buildQuery(...)`, and a module that is also loaded with `import()`, whose stacks have the bundler's
   initializer. Only exports count now, and a stack ends at that initializer.
-- **Still open** (`TestKnownIssueSomeIgnoredFunctionsAreNotRefused`): Only running a `.tsx` file tells what its wrappers return, and a front end's code does not run here. Functions from one loop have one stack, and classes are not searched.
+- **Classes and loops:** The static members of an exported class are searched too. Functions from one loop have one stack, so they are counted: if a module has more of them nested than the other modules export, one is ignored.
+- **Still open** (`TestKnownIssueSomeIgnoredFunctionsAreNotRefused`): A `.tsx` file that a module imports may export a function for that module to wrap, as `_lib.ts` may, so no rule separates that from a forgotten export.
+  Only running any other `.tsx` file tells what its wrappers return. That was not built, since each build would bundle and run every file of a front end that exports the result of a call, such as `memo(...)`.
 - **Test:** `TestFunctionThatWouldBeIgnoredFailsTheDeploy` and `TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere`.

@@ -58,22 +58,29 @@ func (c *Code) verifyDeclarations() error {
 	return c.verifyNestedFunctions()
 }
 
-// verifyNestedFunctions returns an error for a function inside an exported object that no module exports by name.
+// verifyNestedFunctions returns an error for a function inside an exported object that no module exports by name. The functions
+// from a loop have one location, so one of them is ignored if the other modules export fewer than a module has nested.
 func (c *Code) verifyNestedFunctions() error {
-	listExported := sync.OnceValue(func() map[string]bool { // it parses every source map
-		isExported := map[string]bool{}
+	listExporters := sync.OnceValue(func() map[string][]string { // it parses every source map
+		moduleNames := map[string][]string{} // by location, one for each function
 		for _, exporting := range c.declarations {
 			for _, stack := range exporting.ExportedStacks {
-				isExported[exporting.locateDefinition(stack)] = true
+				location := exporting.locateDefinition(stack)
+				moduleNames[location] = append(moduleNames[location], exporting.moduleName)
 			}
 		}
-		return isExported
+		return moduleNames
 	})
 	for _, declaring := range c.declarations {
+		paths, exportCounts := map[string][]string{}, map[string]int{} // by location
 		for _, nested := range declaring.NestedFunctions {
-			if !listExported()[declaring.locateDefinition(nested[1])] {
+			location := declaring.locateDefinition(nested[1])
+			if paths[location] == nil {
+				exportCounts[location] = len(slices.DeleteFunc(slices.Clone(listExporters()[location]), func(name string) bool { return name == declaring.moduleName }))
+			}
+			if paths[location] = append(paths[location], nested[0]); len(paths[location]) > exportCounts[location] {
 				return fmt.Errorf("module %q has the function %s inside an export, where it would be ignored: "+
-					`export it by name, or start the name of the file with "_"`, declaring.moduleName, nested[0])
+					`export it by name, or start the name of the file with "_"`, declaring.moduleName, strings.Join(paths[location], " or "))
 			}
 		}
 	}

@@ -35,6 +35,7 @@ func TestRouteOrRecurringJobThatIsNotExportedFailsTheDeploy(t *testing.T) {
 const (
 	queryImport = `import { query } from "readset/server";`
 	listModule  = queryImport + `export const list = query(() => null);`
+	loopModule  = queryImport + `export const all = Object.fromEntries(["list", "get"].map((name) => [name, query(() => name)]));`
 )
 
 // loadLinkingApp loads an app whose directory admin is a symbolic link to a directory with linkedFiles.
@@ -59,8 +60,11 @@ func TestFunctionThatWouldBeIgnoredFailsTheDeploy(t *testing.T) {
 		`function users.list inside`:                      {"app.ts": `export * as users from "./_users";`, "_users.ts": listModule},
 		`function users.get inside`: {"_lib.ts": wrapper, "app.ts": `import { userQuery } from "./_lib";
 			export const list = userQuery(() => null), users = { get: userQuery(() => null) };`},
-		`users.tsx defines a function`: {"users.tsx": listModule},
-		`mail.tsx defines a function`:  {"mail.tsx": `import * as readset from "readset/server"; export const send = readset.action<any>(() => null);`},
+		`function Admin.list inside`:          {"app.ts": queryImport + `export class Admin { static list = query(() => null) }`},
+		`function all.get inside`:             {"app.ts": loopModule + `export const { list } = all;`},
+		`function all.list or all.get inside`: {"app.ts": loopModule, "users.ts": `import { all } from "./app"; export const { get } = all;`},
+		`users.tsx defines a function`:        {"users.tsx": listModule},
+		`mail.tsx defines a function`:         {"mail.tsx": `import * as readset from "readset/server"; export const send = readset.action<any>(() => null);`},
 		`mail/send.jsx defines a function`: {"_lib.ts": wrapper, "mail/send.jsx": `import { userQuery } from "../_lib";
 			export const send = userQuery(() => <p />);`},
 	} {
@@ -75,6 +79,10 @@ func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
 		"users.ts":      listModule + `export const all = { list };`,
 		"deep/index.ts": `export * as users from "../users"; export const config = { get key() { return process.env.KEY } }; config.self = config;`,
 		"linked.ts":     `export { list } from "./admin/users"; export { list as render } from "./mail.tsx";`,
+		"loop.ts":       loopModule + `export const { list } = all;`,
+		"rest.ts":       `import { all } from "./loop"; export const { get } = all; export * as loop from "./loop";`,
+		"class.ts":      queryImport + `export class Users { static list = query(() => null); static self = Users; static get key() { return process.env.KEY } }`,
+		"static.ts":     `import { Users } from "./class"; export const { list } = Users;`,
 		"mail.tsx":      listModule,
 		"_draft.tsx":    listModule,
 		"Page.tsx":      `import { list } from "./users"; export function Page() { const rows = useQuery(list); return <p>{rows}</p> }`,
@@ -93,7 +101,6 @@ func TestKnownIssueSomeIgnoredFunctionsAreNotRefused(t *testing.T) {
 			"mail.tsx": `import { authed } from "./_lib"; export const send = authed(() => null);`,
 		},
 		"file with an imported helper": {"app.ts": `export { render } from "./mail.tsx";`, "mail.tsx": listModule + `export const render = () => "";`},
-		"static member":                {"app.ts": queryImport + `export class Admin { static list = query(() => null) }`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var violation error

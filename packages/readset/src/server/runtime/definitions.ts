@@ -4,10 +4,12 @@ export const definitionStacks = new Map<unknown, string>();
 /** The bundler makes a getter like this for each member of `export * as name`. */
 const NAMESPACE_GETTER_PATTERN = /^\(\) => [\w$]+$/;
 
-/** Returns the members of a plain object or an array, without calling a getter of the app. */
+/** Returns the members of a plain object, an array or a class, without calling a getter of the app. */
 function listMembers(container: any): [name: string, member: unknown][] {
-  if (typeof container !== "object" || container === null) return [];
-  if (![Object.prototype, Array.prototype, null].includes(Object.getPrototypeOf(container))) return [];
+  if (typeof container !== "function") {
+    if (typeof container !== "object" || container === null) return [];
+    if (![Object.prototype, Array.prototype, null].includes(Object.getPrototypeOf(container))) return [];
+  }
   return Object.keys(container).map((name) => {
     const { get, value } = Object.getOwnPropertyDescriptor(container, name)!;
     return [name, get && NAMESPACE_GETTER_PATTERN.test(String(get)) ? container[name] : value];
@@ -23,7 +25,7 @@ export function describeDefinitions(module: Record<string, unknown>) {
     const stack = definitionStacks.get(member);
     if (stack !== undefined && !exported.has(member)) nestedFunctions.push([path, stack]);
     for (const [name, child] of stack === undefined ? listMembers(member) : []) {
-      if (typeof child === "object" && !paths.has(child)) paths.set(child, `${path}.${name}`);
+      if (Object(child) === child && !paths.has(child)) paths.set(child, `${path}.${name}`);
     }
   }
   return { exportedStacks: [...exported].map((member) => definitionStacks.get(member)), nestedFunctions };
