@@ -32,10 +32,9 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, view, socketCount := g.getTime(), g.config.MeasureDelays(), g.config.GetView(), g.registry.countConnections()
-		waiting := g.findWaitingConnections(now, delays)
 		sample := membership.Sample{
 			Delay: delays.Feed + delays.Pool, LoadDelay: delays.Load, AdmissionDelay: delays.Admission, QueueingDelay: delays.Queueing,
-			ConnectionCount: g.CountConnections(), HasWaitingClients: len(waiting) > 0, IsInMinority: delays.IsInMinority,
+			ConnectionCount: g.CountConnections(), HasWaitingClients: g.hasWaitingClients(now, delays), IsInMinority: delays.IsInMinority,
 		}
 		// A shorter delay may be the round trip of phones, which says nothing about spare capacity.
 		if linkDelay := pings.measureDelay(now, g.config.Memory.CountCallers()); linkDelay >= membership.LateDelay {
@@ -46,7 +45,7 @@ func (g *Gateway) monitorDelays() {
 		g.plan.Store(&plan)
 		g.isAcceptDeferred.Store(plan.IsShedding && delays.Pool >= membership.LateDelay/2)
 		g.metrics.delay.Set(plan.Delay.Seconds())
-		g.sendMoveLines(pickWaitingForMove(waiting, plan.WaitingMoveCount, now), plan.WaitingTargetURLs, 0)
+		g.sendMoveLines(g.pickWaitingForMove(now, delays, plan.WaitingMoveCount), plan.WaitingTargetURLs, 0)
 		g.requestMoves(plan)
 		g.moveEventStreams(int(math.Ceil(plan.StreamShare * float64(sample.ConnectionCount-socketCount))))
 		if g.balancer.URL != "" {

@@ -42,27 +42,31 @@ func (c *connection) awaitsFirstResult(now time.Duration) bool {
 	return false
 }
 
-// findWaitingConnections returns some of the clients that wait for over maxClientWait. A first result counts only while new work
-// waits for admission, since any other cause would follow the client.
-func (g *Gateway) findWaitingConnections(now time.Duration, delays Delays) (waiting []*connection) {
+// findWaitingConnections returns up to maxCount of the clients that wait for over maxClientWait, for which isAccepted holds. A first result
+// counts only while new work waits for admission, since any other cause would follow the client. Each sample of an overloaded server
+// calls it, so it visits no more connections than it needs.
+func (g *Gateway) findWaitingConnections(now time.Duration, delays Delays, maxCount int, isAccepted func(*connection) bool) (waiting []*connection) {
 	hasRefused, hasBacklog := now < time.Duration(g.longWaitEndTime.Load()), delays.Admission >= membership.LateDelay
-	if !hasRefused && !hasBacklog {
-		return nil
-	}
-	for index, c := range g.registry.listConnections() {
-		if now < time.Duration(c.longWaitEndTime.Load()) || hasBacklog && index < maxSampledCount && c.awaitsFirstResult(now) {
+	g.registry.mutex.Lock()
+	defer g.registry.mutex.Unlock()
+	visitedCount := 0
+	for c := range g.registry.connections {
+		isSampled := hasBacklog && visitedCount < maxSampledCount
+		if visitedCount++; len(waiting) >= maxCount || !hasRefused && !isSampled {
+			break
+		}
+		if (now < time.Duration(c.longWaitEndTime.Load()) || isSampled && c.awaitsFirstResult(now)) && isAccepted(c) {
 			waiting = append(waiting, c)
 		}
 	}
 	return waiting
 }
 
-// pickWaitingForMove returns up to count of waiting that were not asked within departureTimeout.
-func pickWaitingForMove(waiting []*connection, count int, now time.Duration) (picked []*connection) {
-	for _, c := range waiting {
-		if len(picked) < count && c.markPicked(now, departureTimeout) {
-			picked = append(picked, c)
-		}
-	}
-	return picked
+func (g *Gateway) hasWaitingClients(now time.Duration, delays Delays) bool {
+	return len(g.findWaitingConnections(now, delays, 1, func(*connection) bool { return true })) > 0
+}
+
+// pickWaitingForMove returns up to count waiting clients that were not asked within departureTimeout.
+func (g *Gateway) pickWaitingForMove(now time.Duration, delays Delays, count int) []*connection {
+	return g.findWaitingConnections(now, delays, count, func(c *connection) bool { return c.markPicked(now, departureTimeout) })
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -34,6 +35,30 @@ func TestRefusedClientMovesInsteadOfWaitingForALongRetryDelay(t *testing.T) {
 	require.False(t, refusing.registry.listConnections()[0].hasSentMove)
 }
 
+func listWaitingConnections(g *Gateway, now time.Duration, delays Delays) []*connection {
+	return g.findWaitingConnections(now, delays, math.MaxInt, func(*connection) bool { return true })
+}
+
+// Each sample of an overloaded server asks, so a list of all its connections would cost goodput.
+func TestSampleOfWaitingClientsDoesNotListAllConnections(t *testing.T) {
+	g := &Gateway{registry: registry{connections: map[*connection]struct{}{}}}
+	g.longWaitEndTime.Store(int64(time.Hour))
+	for range 10_000 {
+		c := &connection{}
+		c.longWaitEndTime.Store(int64(time.Hour))
+		g.registry.connections[c] = struct{}{}
+	}
+	visitedCount := 0
+	waiting := g.findWaitingConnections(time.Minute, Delays{}, 1, func(*connection) bool {
+		visitedCount++
+		return true
+	})
+	require.Len(t, waiting, 1)
+	require.Equal(t, 1, visitedCount)
+	require.Len(t, g.pickWaitingForMove(time.Minute, Delays{}, 9_000), 9_000)
+	require.Len(t, g.pickWaitingForMove(time.Minute, Delays{}, 9_000), 1_000)
+}
+
 func TestClientWithoutAFirstResultWaitsOnlyDuringABacklogOfAdmission(t *testing.T) {
 	s := startServer(t, newStore())
 	defer s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})()
@@ -45,9 +70,9 @@ func TestClientWithoutAFirstResultWaitsOnlyDuringABacklogOfAdmission(t *testing.
 	waiting.send(formatSubscribe(1, "keys:get", "a"))
 	s.waitForUsage(usage{resourceConnections: 2, resourceSubscriptions: 2})
 	backlog := Delays{Admission: time.Second}
-	waitUntil(t, func() bool { return len(s.findWaitingConnections(startTime+time.Hour, backlog)) == 1 })
-	require.Empty(t, s.findWaitingConnections(startTime+maxClientWait, backlog))
-	require.Empty(t, s.findWaitingConnections(startTime+time.Hour, Delays{}))
+	waitUntil(t, func() bool { return len(listWaitingConnections(s.Gateway, startTime+time.Hour, backlog)) == 1 })
+	require.Empty(t, listWaitingConnections(s.Gateway, startTime+maxClientWait, backlog))
+	require.Empty(t, listWaitingConnections(s.Gateway, startTime+time.Hour, Delays{}))
 }
 
 func TestOnlyARefusalForOverloadMakesAClientWait(t *testing.T) {
@@ -55,6 +80,6 @@ func TestOnlyARefusalForOverloadMakesAClientWait(t *testing.T) {
 	s.dial()
 	for expectedCount, code := range []errorcode.Code{errorcode.RateLimited, errorcode.Overloaded} {
 		s.registry.listConnections()[0].recordRetryDelay(&protocol.Error{Code: code, RetryAfterMillis: time.Hour.Milliseconds()})
-		require.Len(t, s.findWaitingConnections(s.getTime(), Delays{}), expectedCount, code)
+		require.Len(t, listWaitingConnections(s.Gateway, s.getTime(), Delays{}), expectedCount, code)
 	}
 }
