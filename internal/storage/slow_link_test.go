@@ -1,8 +1,8 @@
 package storage_test
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +11,9 @@ import (
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
@@ -66,39 +69,114 @@ func TestCommitsTakeARelayAroundASlowLink(t *testing.T) {
 	require.Zero(t, lateCount)
 }
 
-// The leader's timeout of a prepare assumes 4 MB/s, and starts with the first part.
-func TestKnownIssueLargeCommitOnSlowLinksAlwaysTimesOut(t *testing.T) {
-	const timePerByte = time.Microsecond
+// limitLinks lets the packets for which isLimited holds use 1 MB/s of their link. Unlike after a delay, the recipient sees that an
+// envelope is under way, as with TCP.
+func (c *testCluster) limitLinks(isLimited func(network.Packet) bool) {
+	c.network.AddRule(func(packet network.Packet) network.Verdict {
+		if c.network.TimePerByte = 0; isLimited(packet) {
+			c.network.TimePerByte = time.Microsecond
+		}
+		return network.Verdict{}
+	})
+}
+
+// newSlowWriter returns a function that starts a commit through limited links. The result of that function awaits the outcome.
+func (c *testCluster) newSlowWriter() func(valueBytes int, keys ...string) (awaitOutcome func() error) {
+	writer, process := c.newClient("writer")
+	startCommit := func(valueBytes int, keys ...string) func() error {
+		var err error
+		transaction, isDone := c.newTransaction(strings.Repeat("v", valueBytes), keys...), false
+		process.Go(func() {
+			_, err = writer.Commit(transaction, 15*time.Second)
+			isDone = true
+		})
+		return func() error {
+			c.waitUntil("the commit has ended", time.Minute, func() bool { return isDone })
+			return err
+		}
+	}
+	require.NoError(c.t, startCommit(1, "a")()) // which finds the routes
+	c.sleep(time.Second)
+	c.limitLinks(func(packet network.Packet) bool { return packet.From == "writer" })
+	return startCommit
+}
+
+func listRowKeys(count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, fmt.Sprintf("a%02d", index))
+	}
+	return keys
+}
+
+// The timeout of a first attempt assumes 4 MB/s.
+func TestLargeCommitOnSlowLinksSucceedsOnItsRetry(t *testing.T) {
+	for name, test := range map[string]struct {
+		rowCount, rowBytes int
+		splitKeys          []string
+	}{
+		"many parts":                 {30, 100_000, nil},
+		"many parts in two regions":  {30, 100_000, []string{"a01"}},
+		"large parts in two regions": {6, 500_000, []string{"a01"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.write("v", "a")
+				c.splitAt(test.splitKeys...)
+				startCommit, keys := c.newSlowWriter(), listRowKeys(test.rowCount)
+				if err := startCommit(test.rowBytes, keys...)(); err != nil {
+					require.ErrorIs(t, err, kv.ErrConflict)
+				}
+				for range 2 {
+					require.NoError(t, startCommit(test.rowBytes, keys...)())
+				}
+			})
+		})
+	}
+}
+
+func TestLargeValuesCrossASlowLinkOnce(t *testing.T) {
+	const rowCount, rowBytes = 5, 400_000
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		client, process := c.newClient("server")
+		server, keys := cache.New(cache.Config{Host: process, Store: client}), listIndexKeys(1, 0, rowCount)
+		c.waitUntil("the feed has started", 5*time.Second, server.IsReady)
+		for _, key := range slices.Concat(keys, keys) { // the first read of an index only makes the feed follow it
+			stamp := c.getStamp()
+			c.sleep(time.Second) // a read ahead of the feed is not cached
+			require.NoError(t, server.View(stamp, time.Second, func(snapshot function.Snapshot) error {
+				_, err := snapshot.Get([]byte(key))
+				return err
+			}))
+		}
+		valueCount := 0
+		c.observeMessages(func(packet network.Packet, message *wire.Message) {
+			if packet.To == "server" {
+				valueCount += message.SizeVT() / rowBytes
+			}
+		})
+		c.limitLinks(func(packet network.Packet) bool { return packet.To == "server" })
+		c.writeWithoutRecord(strings.Repeat("v", rowBytes), keys...)
+		c.sleep(20 * time.Second)
+		require.Equal(t, rowCount, valueCount)
+	})
+}
+
+// A link carries its messages in order, and four parts of a transaction are in flight, whatever their size.
+func TestKnownIssueLargeCommitOnSlowLinksDelaysOthers(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.write("v", "a")
-		writer, writerProcess := c.newClient("writer")
-		c.sleep(time.Second)
-		idleTimes := map[string]time.Duration{} // by recipient
-		c.network.AddRule(func(packet network.Packet) network.Verdict {
-			if packet.From != "writer" {
-				return network.Verdict{}
-			}
-			idleTimes[packet.To] = max(idleTimes[packet.To], c.host.Now()) + time.Duration(packet.Envelope.SizeVT())*timePerByte
-			return network.Verdict{Delay: idleTimes[packet.To] - c.host.Now()}
-		})
-		var keys []string
-		for index := range 30 {
-			keys = append(keys, fmt.Sprintf("a%02d", index))
+		startCommit := c.newSlowWriter()
+		awaitLarge := startCommit(2_000_000, listRowKeys(4)...)
+		c.sleep(100 * time.Millisecond)
+		startTime := c.host.Now()
+		for startCommit(1, "b")() != nil {
+			require.Less(t, c.host.Now()-startTime, time.Minute)
 		}
 		var violation error
-		for range 3 {
-			transaction, isDone := c.newTransaction(strings.Repeat("v", 100_000), keys...), false
-			writerProcess.Go(func() {
-				_, violation = writer.Commit(transaction, 15*time.Second)
-				isDone = true
-			})
-			c.waitUntil("the commit has ended", time.Minute, func() bool { return isDone })
-			if violation == nil {
-				break
-			}
-			require.True(t, errors.Is(violation, kv.ErrConflict) || errors.Is(violation, kv.ErrOutcomeUnknown) || errors.Is(violation, kv.ErrUnavailable), "%v", violation)
-			c.sleep(10 * time.Second) // in which the links drain
+		if duration := c.host.Now() - startTime; duration > maxMutationOutage {
+			violation = fmt.Errorf("a small commit took %v, expected at most %v", duration, maxMutationOutage)
 		}
+		_ = awaitLarge()
 		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
@@ -44,8 +45,10 @@ type committer struct {
 	maxPartItemCount, maxListedParticipantCount int
 	// extraPrepareTimeouts has the nodes that answer slowly. A timeout shrinks when its node is fast again.
 	extraPrepareTimeouts map[*node]time.Duration
-	queued               commitQueue
-	finishedCommits      []*startedCommit // their callers are told once the mutex is released
+	// partWindowDelay is the round trip that a slow link had when a large transaction timed out. It shrinks when one commits faster.
+	partWindowDelay time.Duration
+	queued          commitQueue
+	finishedCommits []*startedCommit // their callers are told once the mutex is released
 }
 
 func newCommitter(d *dispatcher, stamps *stampSource, feed *feed, options Options) *committer {
@@ -64,6 +67,8 @@ type attempt struct {
 	id                    *wire.TransactionID
 	sendTime, lockTimeout time.Duration
 	baseTimeout           time.Duration // for the size of the transaction, on a fast node
+	// partWindowCount is how many windows of parts the largest participant needs, or 0 for a transaction below maxPartBytes.
+	partWindowCount int
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
 	doubtTime time.Duration
 	// hasNotices means that the participants with keys learn of a commit from the other participants.
@@ -100,7 +105,11 @@ func (m *commit) startAttempt() {
 	m.isSent = m.problem == ""
 	if m.isSent {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
-		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
+		if m.byteCount >= maxPartBytes {
+			m.partWindowCount = m.countPartWindows()
+		}
+		transferTime := time.Duration(m.byteCount)*prepareTimePerByte + time.Duration(m.partWindowCount)*m.getPartWindowTimeout()
+		m.sendPrepares(transaction, prepareTimeout+transferTime+time.Duration(itemCount)*prepareTimePerItem)
 		if m.commitsAlone() {
 			m.own = m.committer.feed.beginOwnCommit(m.participants[0].parts[0].Writes)
 		}
@@ -197,6 +206,33 @@ func (a *attempt) adaptTimeouts() {
 			extraTimeouts[node] /= 2
 		}
 	}
+	if a.partWindowCount > 0 {
+		a.adaptPartWindowDelay(elapsed)
+	}
+}
+
+// adaptPartWindowDelay lets the retry of a large transaction outlast a link that is slower than prepareTimePerByte. A wait for
+// locks or for the oracle delays no link, and so extends no timeout.
+func (a *attempt) adaptPartWindowDelay(elapsed time.Duration) {
+	switch c := a.committer; {
+	case !slices.ContainsFunc(a.participants, (*participant).isUnprepared):
+		c.partWindowDelay = min(c.partWindowDelay, elapsed/time.Duration(a.partWindowCount))
+	case elapsed >= prepareTimeout:
+		c.partWindowDelay = max(c.partWindowDelay, min(a.router.GetLinkDelay(), elapsed))
+	}
+}
+
+// getPartWindowTimeout returns the time that a slow link adds for each window of parts.
+func (a *attempt) getPartWindowTimeout() time.Duration {
+	if a.partWindowCount == 0 {
+		return 0
+	}
+	return 2 * a.committer.partWindowDelay
+}
+
+func (p *participant) isUnprepared() bool {
+	state := p.answer.GetTransactionState().GetState()
+	return state != wire.TransactionState_PREPARED && state != wire.TransactionState_COMMITTED
 }
 
 func (a *attempt) awaitOutcome() (kv.CommitResult, error) {

@@ -247,3 +247,17 @@ func TestPrepareTimeoutFollowsARisingLatency(t *testing.T) {
 		require.ErrorIs(t, commitWithDelay(3*prepareTimeout/2), kv.ErrOutcomeUnknown, "the timeout has shrunk again")
 	})
 }
+
+// A longer timeout would only block others with the locks that the transaction has already.
+func TestLargeCommitGetsNoTimeForItsLinkAfterAWaitForLocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &scriptedNode{delay: prepareTimeout, answer: func(*wire.Message) *wire.Message { return newFailure(wire.Failure_CONFLICT, true) }}
+		client := startScriptedClient(t, node)
+		for range 2 {
+			_, err := client.Commit(&kv.Transaction{Writes: []kv.Pair{{Key: []byte("a"), Value: make([]byte, 2*maxPartBytes)}}}, testTimeout)
+			require.ErrorIs(t, err, kv.ErrConflict)
+		}
+		require.Len(t, node.received, 2)
+		require.Equal(t, node.received[0].GetPrepare().TimeoutMillis, node.received[1].GetPrepare().TimeoutMillis)
+	})
+}

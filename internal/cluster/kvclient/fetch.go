@@ -59,6 +59,12 @@ func (a *feedAnswers) areQueuedAt(sendTime, now time.Duration) bool {
 	return a.requestTime <= sendTime && now-a.arrivalTime < minFetchResendDelay
 }
 
+// isAnswerQueued requires that current is in flight. One large value may take longer than minFetchResendDelay to arrive.
+func (f *feed) isAnswerQueued(current *fetch, now time.Duration) bool {
+	sendTime := current.sendTime - current.resendDelay
+	return f.answers.areQueuedAt(sendTime, now) || f.answers.requestTime <= sendTime && f.mesh.IsReceiving(current.route.node.address)
+}
+
 type fetchTable struct {
 	points, spans []*fetch
 	byRequestID   map[uint64]*fetch
@@ -175,7 +181,7 @@ func (f *feed) resendFetches(now time.Duration, haveRoutesChanged bool) {
 				continue
 			}
 		}
-		isDue := now >= current.sendTime && (current.resendDelay == 0 || !f.answers.areQueuedAt(current.sendTime-current.resendDelay, now))
+		isDue := now >= current.sendTime && (current.resendDelay == 0 || !f.isAnswerQueued(current, now))
 		if isDue || haveRoutesChanged && (f.router.table.findLeader(current.span.Start) != current.route || current.route != nil && current.route.node.lossCount != current.lossCount) {
 			f.sendFetch(current, now)
 		}

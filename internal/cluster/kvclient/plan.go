@@ -180,6 +180,14 @@ func (p *plan) getParticipant(leader *route) *participant {
 	return added
 }
 
+// countPartWindows returns how many times the participant with the most parts fills its partWindow.
+func (p *plan) countPartWindows() (windowCount int) {
+	for _, member := range p.participants {
+		windowCount = max(windowCount, (len(member.parts)+partWindow-1)/partWindow)
+	}
+	return windowCount
+}
+
 // commitsAlone reports whether the only answer will be COMMITTED, and not PREPARED.
 func (p *plan) commitsAlone() bool {
 	return len(p.participants) == 1 && len(p.participants[0].parts) == 1
