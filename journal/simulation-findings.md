@@ -52,7 +52,8 @@ system could have gone on. The scenario now sends one attempt, which must succee
 | `hot-row` 6384 at `4b2c371` | No mutations committed as a group | A group needs three requests for one counter on one server at once. Its 16 mutators pause for 100 ms on average, so that was left to chance | The scenario also sends bursts of four |
 | `storage-overload` 357 and 841 at `b6ca7ef` | No mutation was refused | It measures the bytes of a commit without batches, so the real capacity is 1,150 a second and not 800. At 1,600 the backlog reaches 2 s in the eighth second | The load lasts up to 2 s longer, until a refusal |
 | `interrupted-snapshots` 10124 at `4b2c371` | Not fully replicated within 30 s | One leader had to send five snapshots of 284 KB in all, none of them twice, and did so without a pause at the scenario's limit of 8 KiB/s. That takes 35 s | The wait outlasts 30 s only while one node has sent at 90% of the limit since its start, and no more than one copy of each region for each follower. With that, the seed passes at its commit |
-| `interrupted-snapshots`, 4 of 1,200 seeds in a later run | A split did not end within 30 s (2), or a disk still differed (2) | The same limit. In each trace one leader sent at about 8 KiB/s for the whole wait, 215 to 250 KB in all. A region does not split during a snapshot | None. These two waits are still 30 s, so such a seed can fail |
+| `interrupted-snapshots`, 4 of 1,200 seeds in a later run | A split did not end within 30 s (2), or a disk still differed (2) | The same limit. In each trace one leader sent at about 8 KiB/s for the whole wait, 215 to 250 KB in all. A region does not split during a snapshot | The wait for the disks follows the rule of the previous row |
+| `interrupted-snapshots` 43, 641, 795, 904 and 1110 at `58ecc2da` | A split did not end within 30 s | The same limit. In 641, 795 and 904 one resumed snapshot took 26 to 30 s after the last fault, and no chunk was sent twice. In 1110 a second leader resumed the last one, so the rule for one sender failed too | A split goes on after 30 s only while the limit explains nine tenths of the time since the last fault. That time is now the union over all senders, and the bound of one copy for each follower holds for their sum. Seeds 1 to 1,800 pass. Nodes that send at three quarters of the limit fail both waits, in 4 of the first 62 seeds |
 
 ## Three slow disks in turn
 

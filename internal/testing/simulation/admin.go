@@ -71,26 +71,40 @@ func (w *world) waitUntilReplicated() {
 	})
 }
 
-// waitForSnapshots is waitUntil, but lasts longer while only the scenario's rate limit can be the cause: one node has sent snapshots at
-// nine tenths of that rate for the whole wait, and has sent no more than a copy of each region for each follower.
-func (w *world) waitForSnapshots(description string, condition func() bool) {
-	startTime, sentByteCounts, maxSentBytes := w.Now(), map[string]int{}, 0
-	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
+// measureSnapshots returns a function that reports whether only the scenario's rate limit can be the cause of a delay: for nine tenths
+// of the time since this call, some node has sent snapshots at that rate, and all have sent no more than a copy of each region for each follower.
+func (w *world) measureSnapshots() (isRateLimited func() bool, stop func()) {
+	startTime, rate, sentBytes := w.Now(), time.Duration(w.config.tuning.SnapshotBytesPerSecond), 0
+	// A chunk occupies its sender for its size over the rate. limitedTime is the length of the union of those intervals.
+	var limitedTime, limitedUntil time.Duration
+	busyUntil := map[string]time.Duration{}
+	stop = w.network.AddRule(func(packet network.Packet) network.Verdict {
 		for _, message := range packet.Envelope.Messages {
 			for _, chunk := range message.GetPeerBatch().GetSnapshotChunks() {
-				sentByteCounts[packet.From] += len(chunk.Pairs)
-				maxSentBytes = max(maxSentBytes, sentByteCounts[packet.From])
+				if sentBytes += len(chunk.Pairs); rate > 0 {
+					chunkStart := max(busyUntil[packet.From], w.PeekTime())
+					chunkEnd := chunkStart + time.Duration(len(chunk.Pairs))*time.Second/rate
+					limitedTime += max(0, chunkEnd-max(chunkStart, limitedUntil))
+					busyUntil[packet.From], limitedUntil = chunkEnd, max(limitedUntil, chunkEnd)
+				}
 			}
 		}
 		return network.Verdict{}
-	})()
-	isRateLimited := func() bool {
-		neededBytes, rate := 0, float64(w.config.tuning.SnapshotBytesPerSecond)
+	})
+	return func() bool {
+		neededBytes := 0
 		for _, report := range w.status.GetRegions() {
 			neededBytes += int(report.ByteCount) * (w.config.replicationFactor - 1)
 		}
-		return rate > 0 && float64(maxSentBytes) >= 0.9*rate*(w.Now()-startTime).Seconds() && maxSentBytes <= neededBytes
-	}
+		return rate > 0 && 10*limitedTime >= 9*(w.Now()-startTime) && sentBytes <= neededBytes
+	}, stop
+}
+
+// waitForSnapshots is waitUntil, but lasts longer while measureSnapshots attributes the whole wait to the rate limit.
+func (w *world) waitForSnapshots(description string, condition func() bool) {
+	startTime := w.Now()
+	isRateLimited, stop := w.measureSnapshots()
+	defer stop()
 	for ; !condition(); w.sleep(pollInterval) {
 		if w.Now()-startTime > recoveryTimeout && !isRateLimited() {
 			w.fail("liveness: waited %v until %s\n%s", w.Now()-startTime, description, w.describeStatus())

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/testing/simulation/history"
 )
 
@@ -18,6 +20,17 @@ func useSlowSnapshots(w *world) {
 // runInterruptedSnapshots hits the sender or the recipient of a resumable snapshot, or splits its region.
 func runInterruptedSnapshots(w *world) {
 	defer w.beginOutage(history.Outage{})()
+	// A region does not split during a snapshot. A split may outlast recoveryTimeout only by the rate limit, measured from the last fault.
+	isRateLimited := func() bool { return false }
+	splitRegion := func() {
+		keys := [][]byte{w.drawSplitKey()}
+		w.logger.Info("split", "keys", keys)
+		err := w.admin.SplitRegions(keys, recoveryTimeout)
+		for errors.Is(err, kv.ErrUnavailable) && isRateLimited() {
+			err = w.admin.SplitRegions(keys, time.Second)
+		}
+		w.requireSuccess("split regions", err)
+	}
 	w.sleep(time.Second)
 	for remainingCount := choose(w, 1, 2, 3); remainingCount > 0; remainingCount-- {
 		recipient := w.chooseNode()
@@ -31,7 +44,7 @@ func runInterruptedSnapshots(w *world) {
 				w.process.Go(w.stopMutators) // later writes would hide a wrong row from the final check of the disks
 			}
 			if w.DrawBool(0.2) {
-				w.process.Go(func() { w.splitRegions(w.drawSplitKey()) })
+				w.process.Go(splitRegion)
 			}
 			if index := slices.Index(w.listNodeAddresses(), choose(w, from, to)); index >= 0 {
 				fault := choose(w, findFault(nodeFaults, "power-loss"), choose(w, nodeFaults...))
@@ -39,4 +52,5 @@ func runInterruptedSnapshots(w *world) {
 			}
 		}
 	}
+	isRateLimited, _ = w.measureSnapshots()
 }

@@ -247,7 +247,7 @@ func (w *world) checkReplicas() {
 		return history.Read{Time: w.Now(), Stamp: stamp, Range: readRange, Result: results[0]}
 	}
 	var reads []history.Read
-	w.waitUntil("every store holds exactly the data of its replicas", func() bool {
+	w.waitForSnapshots("every store holds exactly the data of its replicas", func() bool {
 		w.waitUntilReplicated()
 		reads = nil
 		// These reads bypass the floors, so their stamp must stay above what sweeps remove during the wait.
