@@ -121,7 +121,7 @@ func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {
 func TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails(t *testing.T) {
 	for deadline, injectFault := range map[time.Duration]func(*mockServer){
 		31 * time.Second: func(server *mockServer) { server.delay = time.Minute },
-		62 * time.Minute: func(server *mockServer) { server.isDown = true },
+		61 * time.Minute: func(server *mockServer) { server.isDown = true },
 	} {
 		runWithMocks(t, testURLs[:2], func(m *mockCluster) {
 			m.connect(Options{URLs: testURLs[:2]})

@@ -179,3 +179,27 @@ Another model that wrote none of these changes compared each test with its prede
 | `TestKnownIssueCallsWaitForTheTCPBackoffAfterAnOutage` | Its outage takes 6.5 s instead of 7, so that a heartbeat precedes the next dial | It shows the same issue, and also requires that the socket stays |
 | `TestLongerLifetimeKeepsRowsThatExpireDuringItsRewrite`, `TestFailureOfACallWithoutAwait…` | As above | Confirmed |
 | The other expected failures that became tests | Each input is now a case with an assertion | Stricter. Prefix ranges are measured at two other sizes; eight from 280,000 to 350,000 took 73.9 to 77.2 bytes, against the bound of 80 |
+
+## Tests that changed up to 58ecc2da
+
+A model that wrote none of these changes compared each test with its predecessor, and broke the product where the table says so.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestMemoryBudgetHoldsForLargeAllocations` | The single call after each burst is repeated after `overloaded`, for up to 60 s | **Weaker.** A reservation has a timeout, so a stall can rightly refuse one call. In a run on two busy cores none of the ten was refused. Now at most four may be |
+| `TestSlowMutationThatIsAlwaysLateGetsAFinalErrorInARetry` | 8 and 16 calls instead of 2 and 3 | **Weaker, with the product:** three attempts cannot tell a slow mutation from a pause. The count is exact in both directions, and the test fails without the cap on an attempt's weight |
+| `TestMutationThatIsLateOnceInEachOutageGetsNoFinalError` | 17 outages instead of 6 | It passed without the rule that most failures must be late ones, since its outage also refused the commit of the error. **Repaired** |
+| `TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails`, and its TypeScript form | 62 minutes of refused dials instead of 6 | Weaker, with the product, and stricter for the hour in which the answer must be kept. The slack had grown from 40 to 100 s. **Restored:** 61 minutes |
+| The serializer's tests in `quickjs/json_test.go` | They correct [54 numbers](bugs/power-of-two-digits.md) in the reference | As strict. Only the expected text changes, the count is asserted, and all powers of two are now compared |
+| `TestRepeatedSingleQueriesLeaveABoundedNumberOfLoops` | `overloaded` instead of `function_timeout` for a call that does not run | As strict: each call has one expected code. No test reached the final error at the run's own timestamp any more; `TestAbandonedRunIsAFinalErrorOnlyAtItsTimestamp` does |
+| `TestAbandonedRunOfARemovedQueryFailsOnlyCallersWithItsClaims` | A loop instead of a blocked run | Was weaker. **Restored:** it has both, and counts the runs |
+| `windowModel` | Rates below 1,000 a second are drawn per millisecond | As strict. No earlier model had such a rate under load, so each draws the same numbers |
+| `storage-overload` | A refusal is due at a backlog of 2.5 s or after 14 s, instead of after 9 s | Weaker in time at the lower rate, where 2 of 13 seeds took 9 s and the others 7. The backlog was checked only from the seventh second. **Stricter:** now in each |
+
+These fixes were then reverted one at a time.
+
+| Fix | Result |
+|---|---|
+| Oversized heaps in the VM, the scheduler and jobs; a job's start by the server's clock; the retained timestamp in the catalog, storage and a restore; the backup's marker; stopped timers; accepted pages and lazy modules; nginx's connect timeout | Their tests failed |
+| The error that passes an oversized heap from the VM to its caller | No test of its package failed. Now `TestOnlyAnOversizedHeapIsABackgroundFailure` does |
+| The key by which a job's late attempts add up | Likewise. Now `TestLateRunsOfASlowJobAddUpAcrossItsTransactions` fails |

@@ -86,7 +86,10 @@ func TestMutationThatIsLateOnceInEachOutageGetsNoFinalError(t *testing.T) {
 		request := newRequest("increment", "a")
 		for range minLateCount + 1 {
 			failure := kv.ErrTooLate
-			f.store.findFailure = func(*kv.Transaction) (err error) {
+			f.store.findFailure = func(transaction *kv.Transaction) (err error) {
+				if len(transaction.Writes) == 0 {
+					return nil // so that a final error would be stored
+				}
 				time.Sleep(time.Second)
 				err, failure = failure, kv.ErrConflict
 				return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cpuclock"
 	"github.com/readset/readset/internal/server/function"
@@ -194,26 +195,38 @@ func TestRepeatedSingleQueriesLeaveABoundedNumberOfLoops(t *testing.T) {
 }
 
 func TestAbandonedRunOfARemovedQueryFailsOnlyCallersWithItsClaims(t *testing.T) {
-	runStuckFixture(t, 2, func(t *testing.T, f *fixture, _ *stuckFunction) {
-		f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			call.ClaimObserver.ObserveClaim("sub")
-			call.Arguments = []byte(call.Identity["sub"])
-			outcome, err := f.program["stuck"].Body(call)
-			outcome.ClaimsRead = []string{"sub"}
-			return outcome, err
-		}}
-		f.write("a", "loop")
-		queryAs := func(subject string, timeout time.Duration) error {
-			request := newRequest("personal", "")
-			request.Identity = function.Identity{"sub": strconv.Quote(subject)}
-			_, _, err := f.Query(request, timeout)
-			return err
-		}
-		require.Error(t, queryAs("a", time.Second))
-		sleepFor(functiontest.NativeTimeLimit + time.Second)
-		require.Equal(t, errorcode.Overloaded, function.ToError(queryAs("a", time.Second)).Code)
-		require.NoError(t, queryAs("b", time.Second))
-	})
+	// runCount abandoned runs make the next call wait.
+	for value, runCount := range map[string]int{"loop": 1, "block": undelayedRunCount + 1} {
+		runStuckFixture(t, 2, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+			f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				call.ClaimObserver.ObserveClaim("sub")
+				call.Arguments = []byte(call.Identity["sub"])
+				outcome, err := f.program["stuck"].Body(call)
+				outcome.ClaimsRead = []string{"sub"}
+				return outcome, err
+			}}
+			f.write("a", value)
+			queryAs := func(subject string, timeout time.Duration) error {
+				request := newRequest("personal", "")
+				request.Identity = function.Identity{"sub": strconv.Quote(subject)}
+				_, _, err := f.Query(request, timeout)
+				return err
+			}
+			for range runCount {
+				require.Error(t, queryAs("a", time.Second))
+				sleepFor(functiontest.NativeTimeLimit + time.Second)
+			}
+			require.Equal(t, errorcode.Overloaded, function.ToError(queryAs("a", time.Second)).Code, value)
+			require.EqualValues(t, runCount, stuck.loopingCount.Load()+stuck.blockedCount.Load(), value)
+			require.NoError(t, queryAs("b", time.Second), value)
+		})
+	}
+}
+
+func TestAbandonedRunIsAFinalErrorOnlyAtItsTimestamp(t *testing.T) {
+	run := &abandonedRun{stamp: kv.Stamp{Timestamp: 7}, failure: function.NewError(errorcode.FunctionTimeout, "timed out")}
+	require.Same(t, run.failure, run.getErrorAt(7, "stuck"))
+	require.Equal(t, errorcode.Overloaded, function.ToError(run.getErrorAt(8, "stuck")).Code)
 }
 
 func TestSingleQueryRunsAfterACommitHasEndedTheCauseOfBlockedRuns(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
 func TestWritesReserveTheirMemory(t *testing.T) {
@@ -34,4 +35,18 @@ func TestWritesReserveTheirMemory(t *testing.T) {
 		require.Less(t, app.snapshot.reservedBytes, 5*rowBytes, "%s ends at the first refusal", name)
 	}
 	require.NotContains(t, app.log.String(), "all are queued")
+}
+
+func TestOnlyAnOversizedHeapIsABackgroundFailure(t *testing.T) {
+	app := newTestApp(t, `export const insert = mutation(({ db }) => db.insert("notes", { text: "x".repeat(500_000) }));`)
+	runWithCause := func(cause error) *function.Error {
+		app.snapshot.memoryErr = cause // which ends the run as an error of the VM does
+		_, err := app.run("app:insert", "{}")
+		requireErrorCode(t, errorcode.Overloaded, err)
+		return function.ToError(err)
+	}
+	require.Nil(t, runWithCause(quickjs.ErrBudgetExhausted).BackgroundFailure)
+	failure := runWithCause(quickjs.ErrOversizedHeap).BackgroundFailure
+	require.NotNil(t, failure)
+	require.Equal(t, errorcode.LimitExceeded, failure.Code)
 }

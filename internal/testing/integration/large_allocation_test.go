@@ -67,6 +67,7 @@ func TestMemoryBudgetHoldsForLargeAllocations(t *testing.T) {
 	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, download) }))
 	defer service.Close()
 
+	refusedCalls := map[string]bool{} // by subtest
 	for _, test := range []struct {
 		calls           []string
 		callerCount     int
@@ -114,6 +115,9 @@ func TestMemoryBudgetHoldsForLargeAllocations(t *testing.T) {
 			var outcome string
 			waitUntil(t, "the call is admitted by itself", func() bool { // as a client retries
 				outcome, err = post(test.calls[0], 0)
+				if outcome == "overloaded" {
+					refusedCalls[t.Name()] = true
+				}
 				return err != nil || outcome != "overloaded"
 			})
 			require.NoError(t, err)
@@ -123,4 +127,6 @@ func TestMemoryBudgetHoldsForLargeAllocations(t *testing.T) {
 			assert.LessOrEqual(t, peak, budgetMebibytes)
 		})
 	}
+	// A reservation waits for the collector only up to a timeout, so a stall of the machine can cause a refusal.
+	assert.Less(t, len(refusedCalls), 5, "calls were refused on an otherwise idle server: %v", refusedCalls)
 }

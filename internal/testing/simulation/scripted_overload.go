@@ -77,13 +77,13 @@ func runStorageOverload(w *world) {
 	timePerByte = time.Second / time.Duration(byteCount)
 	rate, commitCount, secondCount := choose(w, 2, 5)*storageCapacity, 0, 0
 	// Batches need fewer bytes for a commit, so the backlog at the lower rate may take longer to reach a refusal.
-	isRefusalDue := func() bool {
-		return secondCount >= 2*overloadSecondCount || time.Duration(load.pendingCount)*time.Second/time.Duration(rate) >= maxUnrefusedBacklog
-	}
-	for ; secondCount < overloadSecondCount || load.retryCount == 0 && !isRefusalDue(); secondCount++ {
+	for ; secondCount < overloadSecondCount || load.retryCount == 0 && secondCount < 2*overloadSecondCount; secondCount++ {
 		goodput := load.offerForOneSecond(rate)
 		w.logger.Info("storage overload", "offered", rate, "goodput", goodput, "retries", load.retryCount, "queue", drainTime-w.PeekTime())
 		commitCount += goodput
+		if backlog := time.Duration(load.pendingCount) * time.Second / time.Duration(rate); load.retryCount == 0 && backlog >= maxUnrefusedBacklog {
+			w.fail("no mutation was refused at %d a second, with a backlog of %v", rate, backlog)
+		}
 	}
 	if goodput := commitCount / secondCount; 100*goodput < minGoodputPercent*storageCapacity {
 		w.fail("of %d mutations a second, %d committed; the capacity is %d", rate, goodput, storageCapacity)

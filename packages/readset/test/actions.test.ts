@@ -110,7 +110,7 @@ test("an action keeps its answer across a lost connection or a short silence", a
 
 for (const [fault, deadlineMs] of [
   ["silent", 31_000],
-  ["refusing", 3720_000],
+  ["refusing", 3660_000],
 ] as const) {
   test(`an action is repeated after a server that the client has left is ${fault}`, async (t) => {
     const { simulation, client, requests, reply } = await startActionInSimulation(t);
