@@ -1,46 +1,40 @@
-package job
+package job_test
 
 import (
-	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/job"
+	"github.com/readset/readset/internal/server/jobstore"
 )
 
-// expiringStore refuses the rows of the job with the argument "late" as too late, and records the commit of that job's failure.
-type expiringStore struct {
-	kv.Store
-	hasFailure *atomic.Bool
-}
+// lateStore refuses each transaction that writes a row, as if a row that it read had just expired.
+type lateStore struct{ kv.Store }
 
-func (s expiringStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
-	if slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return bytes.HasPrefix(write.Key, []byte("late")) }) {
+func (s lateStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	if slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return write.Key[0] == kv.TablePrefix }) {
 		done(kv.CommitResult{}, kv.ErrTooLate)
 		return
-	}
-	if slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return bytes.Contains(write.Value, []byte("before it could commit")) }) {
-		s.hasFailure.Store(true)
 	}
 	s.Store.StartCommit(transaction, timeout, done)
 }
 
-// The timeout of one transaction holds too few of these runs to show that the job is always late.
-func TestLateRunsOfASlowJobAddUpAcrossItsTransactions(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.app.Body = func(call *function.Call) (function.Outcome, error) {
-			time.Sleep(3 * time.Second)
-			return insertRow(call)
+func TestAttemptOfAJobThatIsAlwaysLateFails(t *testing.T) {
+	c := newCluster(t)
+	c.schedule(`{"name":"late"}`)
+	c.newIdleRunner(c.store)
+	c.startRunnerOn(lateStore{c.store}, time.Hour)
+	var failure string
+	require.Eventually(t, func() bool {
+		listed, _ := c.listJobs(job.Filter{})
+		if index := slices.IndexFunc(listed, func(listed *jobstore.Job) bool { return listed.Failure != nil }); index >= 0 {
+			failure = listed[index].Failure.Message
 		}
-		var hasFailure atomic.Bool
-		f.startRunner(expiringStore{f.store, &hasFailure})
-		f.store.Write(newJobWrite("late"))
-		time.Sleep(3 * time.Minute)
-		require.True(f, hasFailure.Load())
-	})
+		return failure != ""
+	}, 2*time.Minute, 100*time.Millisecond)
+	require.Contains(t, failure, "before it could commit")
 }
