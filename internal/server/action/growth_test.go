@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func TestOneRunAtATimeExceedsTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limitBytes, growthBytes = 16 << 20, 10 << 20
 		runner := NewRunner(Config{MemoryBytes: limitBytes})
-		defer runner.Shutdown(0)
+		defer runner.Shutdown(time.Nanosecond) // see journal/bugs/race-detector-crashes-on-due-timers.md
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var runs [4]*Reservation
@@ -52,7 +53,7 @@ func TestOnlyTheCallerBeyondItsShareWaitsForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limitBytes, growthBytes, runCount = 64 << 20, 4 << 20, 20
 		runner := NewRunner(Config{MemoryBytes: limitBytes})
-		defer runner.Shutdown(0)
+		defer runner.Shutdown(time.Nanosecond) // see journal/bugs/race-detector-crashes-on-due-timers.md
 		reserve := func(callerName string) (*Reservation, error) {
 			return runner.reserve("app:"+callerName, &functiontest.Function{}, budget.CallerKey{Name: callerName})
 		}

@@ -254,7 +254,7 @@ func mapValues(snapshot function.Snapshot, keys [][]byte, convert func(key, stor
 // sleep returns false if ctx ends first.
 func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
-	case <-time.After(duration):
+	case <-time.After(max(duration, time.Nanosecond)): // see journal/bugs/race-detector-crashes-on-due-timers.md
 		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
