@@ -174,6 +174,9 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		BindSystemFunctions: dashboard.BindFunctions,
 		MayReadIndex:        typescript.MayReadIndex,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
+		CompleteBundle: func(partial catalog.Code, bundle []byte) (catalog.Code, error) {
+			return partial.(*typescript.Code).LoadMissingModules(bundle)
+		},
 	})
 	s.cache.SetCatalog(s.catalog)
 	clientMemory := budget.New(cmp.Or(config.ClientMemoryBytes, budget.DefaultLimitBytes))

@@ -30,6 +30,8 @@ type loadResult struct {
 	failure  error // why code is nil or incomplete
 	endTime  time.Time
 	duration time.Duration
+	// wasBesideOtherCode means that another bundle was kept during the attempt, and may have had the memory that it lacked.
+	wasBesideOtherCode bool
 }
 
 // boundBundle is a loadResult on the schema of one program.
@@ -56,24 +58,27 @@ func (c *Catalog) findBundle(stored component) *storedBundle {
 // unloadReplacedBundles precedes the load of next, which is nil for the bundle of a deploy, or for none. It makes the code that the newest
 // program does not have collectable, so that this code cannot take the memory of the load. A caller that holds an older program
 // keeps its code, and a later call under that version loads it again.
-func (c *Catalog) unloadReplacedBundles(next *storedBundle) {
+func (c *Catalog) unloadReplacedBundles(next *storedBundle) (keepsOtherCode bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	programs := slices.Clone(*c.programs.Load())
 	if len(programs) == 0 {
-		return
+		return false
 	}
 	newestFirst := slices.SortedFunc(slices.Values(programs), func(a, b *program) int { return cmp.Compare(b.version, a.version) })
 	newest := newestFirst[0]
 	replacements := map[*storedBundle]*storedBundle{nil: nil, newest.bundle: newest.bundle, newest.targetBundle: newest.targetBundle}
 	if _, isCurrent := replacements[next]; !isCurrent {
-		return // calls under two older versions would unload each other's code
+		return true // calls under two older versions would unload each other's code
 	}
 	if next != nil && next == newest.bundle && next.result.Load() == nil {
 		// The calls that began before this version became active still need the previous code.
 		if index := slices.IndexFunc(newestFirst, func(p *program) bool { return p.bundle != nil && p.bundle.result.Load() != nil }); index >= 0 {
 			replacements[newestFirst[index].bundle] = newestFirst[index].bundle
 		}
+	}
+	for kept := range replacements {
+		keepsOtherCode = keepsOtherCode || kept != nil && kept != next && kept.result.Load() != nil
 	}
 	replaceBundle := func(bundle *storedBundle) *storedBundle {
 		if _, exists := replacements[bundle]; !exists {
@@ -87,6 +92,7 @@ func (c *Catalog) unloadReplacedBundles(next *storedBundle) {
 		}
 	}
 	c.programs.Store(&programs)
+	return keepsOtherCode
 }
 
 // load blocks until the first attempt has ended. Its error is that of storage. A nil bundle has no code.
@@ -102,13 +108,29 @@ func (b *storedBundle) load(at kv.Stamp) (*loadResult, error) {
 			return b.readAndEvaluate(at)
 		}
 	}
-	if result.failure != nil && time.Since(result.endTime) > reloadDelay && b.isReloading.CompareAndSwap(false, true) {
-		go func() {
-			defer b.isReloading.Store(false)
-			_, _ = b.readAndEvaluate(at) // the next call of load retries
-		}()
+	if result.failure != nil && time.Since(result.endTime) > reloadDelay {
+		b.startReload(at)
 	}
 	return result, nil
+}
+
+// reloadAfterReplacement is for the active bundle, once the others are deleted. It repeats an attempt that has failed beside one of them.
+func (b *storedBundle) reloadAfterReplacement(at kv.Stamp) {
+	if b == nil {
+		return
+	}
+	if result := b.result.Load(); result != nil && result.failure != nil && result.wasBesideOtherCode {
+		b.startReload(at)
+	}
+}
+
+func (b *storedBundle) startReload(at kv.Stamp) {
+	if b.isReloading.CompareAndSwap(false, true) {
+		go func() {
+			defer b.isReloading.Store(false)
+			_, _ = b.readAndEvaluate(at) // the next caller retries
+		}()
+	}
 }
 
 func (b *storedBundle) readAndEvaluate(at kv.Stamp) (*loadResult, error) {
@@ -116,10 +138,13 @@ func (b *storedBundle) readAndEvaluate(at kv.Stamp) (*loadResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.catalog.unloadReplacedBundles(b)
-	result, startTime := &loadResult{}, time.Now()
+	var partial Code
+	if previous := b.result.Load(); previous != nil {
+		partial = previous.code
+	}
+	result, startTime := &loadResult{code: partial, wasBesideOtherCode: b.catalog.unloadReplacedBundles(b)}, time.Now()
 	if hashContent(encoded) == b.component.Version {
-		result.code, result.failure = b.catalog.LoadBundle(encoded)
+		result.code, result.failure = b.catalog.loadMissingCode(partial, encoded)
 	} else if at.CatalogVersion < b.catalog.Store.GetNewestStamp().CatalogVersion {
 		return nil, kv.ErrSnapshotTooOld // the version was replaced and its chunks deleted
 	} else {
@@ -131,6 +156,14 @@ func (b *storedBundle) readAndEvaluate(at kv.Stamp) (*loadResult, error) {
 	result.endTime, result.duration = time.Now(), time.Since(startTime)
 	b.result.Store(result)
 	return result, nil
+}
+
+// loadMissingCode keeps partial, which may be nil. A second copy of it could take the memory of the missing modules.
+func (c *Catalog) loadMissingCode(partial Code, encoded []byte) (Code, error) {
+	if partial == nil || c.CompleteBundle == nil {
+		return c.LoadBundle(encoded)
+	}
+	return c.CompleteBundle(partial, encoded)
 }
 
 // bindBundle must precede FindFunction.

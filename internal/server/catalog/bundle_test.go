@@ -17,6 +17,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
@@ -30,6 +31,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/typescript"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestStoredBundleThatDoesNotLoadBlocksOnlyItsFunctions(t *testing.T) {
@@ -237,6 +239,58 @@ func TestReplacedBundleIsFreedWithoutAnotherLoad(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.False(t, isLoaded("plain"))
 		require.True(t, isLoaded("plain2"))
+	})
+}
+
+// deployBesideFullNode deploys "plain2" on another node, and returns one that has "plain" and the memory for one bundle only.
+func deployBesideFullNode(t *testing.T) *catalogtest.Node {
+	c := &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
+	var previous atomic.Pointer[weak.Pointer[retainingCode]]
+	partial := &retainingCode{emptyCode{}}
+	load := func(bundle []byte) (catalog.Code, error) {
+		runtime.GC()
+		if pointer := previous.Load(); pointer != nil && pointer.Value() != nil {
+			return partial, errors.New("no memory beside the previous bundle")
+		}
+		code, err := loadBundle(bundle)
+		retaining := &retainingCode{code}
+		previous.Store(new(weak.Make(retaining)))
+		return retaining, err
+	}
+	deployer, node := c.startNode(), catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: load,
+		CompleteBundle: func(loaded catalog.Code, bundle []byte) (catalog.Code, error) {
+			assert.Same(t, partial, loaded)
+			return load(bundle)
+		}})
+	require.NoError(t, c.deploy(deployer, "plain"))
+	require.Equal(t, `"plain"`, node.MustCall(t, "items:version", ""))
+	require.NoError(t, c.deploy(deployer, "plain2"))
+	return node
+}
+
+// emptyCode is a bundle of which no module has loaded.
+type emptyCode struct{ catalog.Code }
+
+func (emptyCode) Bind(*schema.Schema) (function.Program, error) { return emptyCode{}, nil }
+
+func (emptyCode) FindFunction(name string) (function.Function, error) {
+	return nil, function.NewNotFoundError(name)
+}
+
+func TestBundleThatFailedBesideThePreviousOneLoadsOnceThatIsDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := deployBesideFullNode(t)
+		_, _ = node.Call("items:version", "") // starts the first load
+		time.Sleep(5 * time.Second)
+		require.Equal(t, `"plain2"`, node.MustCall(t, "items:version", ""))
+	})
+}
+
+func TestKnownIssueServerWithoutMemoryForTwoBundlesRefusesCallsAfterADeploy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, violation := deployBesideFullNode(t).Call("items:version", "")
+		knownissue.ExpectFailure(t, violation)
+		require.ErrorContains(t, violation, "does not load on this server")
 	})
 }
 

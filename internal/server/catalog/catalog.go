@@ -39,6 +39,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// LoadBundle evaluates a TypeScript bundle. Beside an error, it returns the part that loaded, or nil.
 	LoadBundle func(bundle []byte) (Code, error)
+	// CompleteBundle, if set, is LoadBundle for a bundle of which partial has loaded. Its result has at least that part.
+	CompleteBundle func(partial Code, bundle []byte) (Code, error)
 	// MayReadIndex, if set, reports whether the functions of a bundle may read the index called name.
 	MayReadIndex func(bundle []byte, name string) bool
 	// EngineErr is why LoadBundle can load no bundle in this binary, or nil.

@@ -34,6 +34,9 @@ func (c *Catalog) maintain(ctx context.Context) {
 		delay = maintenanceInterval/2 + rand.N(maintenanceInterval)
 		at, clusterVersion := c.Store.GetNewestStamp(), c.Store.GetClusterVersion()
 		if at.CatalogVersion == 0 || at.CatalogVersion == maintainedVersion && clusterVersion == maintainedClusterVersion {
+			if current := c.findProgram(at.CatalogVersion); current != nil {
+				current.bundle.reloadAfterReplacement(at)
+			}
 			if !unloadTime.IsZero() && time.Now().After(unloadTime) {
 				unloadTime = time.Time{}
 				c.unloadReplacedBundles(nil)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 
@@ -37,6 +38,8 @@ type Code struct {
 	contextVersion clusterversion.Version
 	// moduleFailures holds the error of each module that did not load, by name.
 	moduleFailures map[string]error
+	// jobTexts has the recurring jobs of each module that loaded, as JSON, by name.
+	jobTexts map[string][]byte
 }
 
 // contextMethodVersions has the methods of a function's context that the servers of an earlier cluster version lack. Such a
@@ -80,12 +83,21 @@ func Load(encodedBundle []byte, logger *slog.Logger) (*Code, error) {
 }
 
 func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Limits) (*Code, error) {
-	code := &Code{logger: logger, limits: limits, moduleFailures: map[string]error{}}
+	return (&Code{logger: logger, limits: limits}).LoadMissingModules(encodedBundle)
+}
+
+// LoadMissingModules returns a Code with the modules of c, and the others of its bundle that load now. It leaves c unchanged.
+func (c *Code) LoadMissingModules(encodedBundle []byte) (*Code, error) {
+	code := new(*c)
+	code.modules = slices.Clone(c.modules)
+	code.declarations = slices.DeleteFunc(slices.Clone(c.declarations), func(declared moduleDeclarations) bool { return c.jobTexts[declared.moduleName] == nil })
+	code.moduleFailures, code.jobTexts = map[string]error{}, map[string][]byte{}
+	maps.Copy(code.jobTexts, c.jobTexts)
 	code.limits.Budget = loadHeapBudget
-	defer func() { code.limits = limits }()
-	decoded, err := decodeBundle(encodedBundle)
+	defer func() { code.limits = c.limits }()
+	decoded, err := decodeBundle(encodedBundle, func(name string) bool { return c.jobTexts[name] == nil })
 	if err != nil {
-		return code, err
+		return c, err
 	}
 	code.format = decoded.Format
 	if !slices.ContainsFunc(decoded.Modules, func(source bundledModule) bool { return source.Name == schemaModule }) {
@@ -103,9 +115,11 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 			}
 		}
 		var declarations []recurrence.Declaration
-		jobsText, err := []byte(nil), memoryFailure
-		if err == nil {
-			jobsText, err = code.addModule(source)
+		var err error
+		if code.jobTexts[source.Name] == nil {
+			if err = memoryFailure; err == nil {
+				err = code.addModule(source)
+			}
 		}
 		if errors.Is(err, quickjs.ErrBudgetExhausted) { // each further module would wait as long
 			memoryFailure = fmt.Errorf("the server's --memory leaves no room to load module %q", source.Name)
@@ -113,7 +127,7 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 		}
 		if err != nil {
 			code.moduleFailures[source.Name] = err
-		} else if declarations, err = parseRecurrences(jobsText); err != nil {
+		} else if declarations, err = parseRecurrences(code.jobTexts[source.Name]); err != nil {
 			declarations, err = nil, fmt.Errorf("module %q: %w", source.Name, err)
 		}
 		recurrences, firstFailure = append(recurrences, declarations...), cmp.Or(firstFailure, err)
@@ -171,8 +185,7 @@ func (c *Code) describeModule(loaded *module, source string, isForActions bool) 
 	return described, nil
 }
 
-// addModule returns the recurring jobs that the module exports, as JSON.
-func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
+func (c *Code) addModule(source bundledModule) error {
 	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), seed: sha256.Sum256([]byte(source.Code)), stacks: newStackMapper(source)}
 	described, err := c.describeModule(loaded, source.Code, false)
 	if _, isException := errors.AsType[loadError](err); isException {
@@ -187,37 +200,38 @@ func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 		err = cmp.Or(loaded.addRoutes(described.routes), c.addDeclarations(loaded, described.declarations))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if described.schema != nil {
 		if c.definition, err = schema.ParseDefinition(described.schema); err != nil {
-			return nil, fmt.Errorf("module %q: %w", source.Name, err)
+			return fmt.Errorf("module %q: %w", source.Name, err)
 		}
 	}
 	for index := range loaded.functions {
 		declared := &loaded.functions[index]
 		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
-			return nil, fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
+			return fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.Policy != nil {
 			if declared.policy, err = parseActionPolicy(declared.Policy); err != nil {
-				return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+				return fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
 			}
 		}
 		if err := declared.parseRateLimit(); err != nil {
-			return nil, fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
+			return fmt.Errorf("%s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.Returns == nil {
 			continue
 		}
 		if declared.resultValidator, err = schema.ParseValidator(declared.Returns); err != nil {
-			return nil, fmt.Errorf("returns of %s: %w", loaded.getFunctionName(index), err)
+			return fmt.Errorf("returns of %s: %w", loaded.getFunctionName(index), err)
 		}
 	}
 	if len(loaded.functions) > 0 {
 		c.modules = append(c.modules, loaded)
 	}
-	return described.jobs, nil
+	c.jobTexts[source.Name] = described.jobs
+	return nil
 }
 
 func (m *module) getFunctionName(index int) string { return m.name + ":" + m.functions[index].Name }
@@ -250,14 +264,17 @@ func (c *Code) ListFunctions() []string {
 // Bind returns the functions, running on tables. The Go collector frees their VMs.
 func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 	bound := &program{code: c, tables: tables, functions: map[string]*boundFunction{}}
+	// An action may run for an hour after a deploy, and finds its callees in the catalog. So it must keep only its own module in memory.
+	actionProgram := &program{code: &Code{logger: c.logger, limits: c.limits, definition: c.definition, recurrences: c.recurrences}, tables: tables}
+	programsByEffects := map[bool]*program{false: bound, true: actionProgram}
 	for _, loaded := range c.modules {
 		limitBytes := maxIdleBytes / int64(len(c.modules))
 		poolsByEffects := map[bool]*instancePool{false: newInstancePool(limitBytes), true: newInstancePool(limitBytes)} // the VM of an action has more globals
 		for index, declared := range loaded.functions {
-			instances := poolsByEffects[declared.Kind.Has(function.Effects)]
+			hasEffects := declared.Kind.Has(function.Effects)
 			name := loaded.getFunctionName(index)
 			bound.functions[name] = &boundFunction{
-				program: bound, module: loaded, index: index, name: name, kind: declared.Kind, instances: instances,
+				program: programsByEffects[hasEffects], module: loaded, index: index, name: name, kind: declared.Kind, instances: poolsByEffects[hasEffects],
 				timerWarnings: rate.Sometimes{Interval: timerWarningInterval},
 				version:       xxh3.HashString(fmt.Sprintf("%s %x %x", name, loaded.codeHash, tables.Hash)),
 			}

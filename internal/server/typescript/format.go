@@ -8,6 +8,7 @@ import (
 	"io"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/readset/readset/internal/base/process"
@@ -59,14 +60,14 @@ func encodeBundle(modules []bundledModule) ([]byte, error) {
 	return json.Marshal(bundle{Format: compressedFormat, Compressed: encoder.EncodeAll(plain, nil)})
 }
 
-// decodeBundle returns a bundle with its Modules.
-func decodeBundle(encoded []byte) (decoded bundle, err error) {
+// decodeBundle returns a bundle with its Modules. A module that isNeeded rejects may have only its name.
+func decodeBundle(encoded []byte, isNeeded func(name string) bool) (decoded bundle, err error) {
 	err = json.Unmarshal(encoded, &decoded)
 	if decoded.Format > compressedFormat {
 		return decoded, fmt.Errorf("the bundle has format %d, but this server reads formats up to %d; upgrade the server", decoded.Format, compressedFormat)
 	}
 	if err == nil && decoded.Format == compressedFormat {
-		decoded.Modules, err = decompressModules(decoded.Compressed)
+		decoded.Modules, err = decompressModules(decoded.Compressed, isNeeded)
 	}
 	if err != nil {
 		return decoded, fmt.Errorf("decode the bundle: %w", err)
@@ -74,14 +75,22 @@ func decodeBundle(encoded []byte) (decoded bundle, err error) {
 	return decoded, nil
 }
 
-func decompressModules(compressed []byte) ([]bundledModule, error) {
+func decompressModules(compressed []byte, isNeeded func(name string) bool) ([]bundledModule, error) {
 	decoder, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderMaxMemory(maxUncompressedBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
 	var plain bundle
-	err = jsonv2.UnmarshalRead(&bundleReader{source: decoder}, &plain)
+	err = jsonv2.UnmarshalRead(&bundleReader{source: decoder}, &plain, jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(
+		func(decoder *jsontext.Decoder, decoded *bundledModule) error {
+			type plainModule bundledModule // to which this function does not apply
+			err := jsonv2.UnmarshalDecode(decoder, (*plainModule)(decoded))
+			if !isNeeded(decoded.Name) {
+				*decoded = bundledModule{Name: decoded.Name}
+			}
+			return err
+		})))
 	return plain.Modules, err
 }
 

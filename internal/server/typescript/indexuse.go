@@ -7,7 +7,7 @@ import (
 // MayReadIndex reports whether a module of a result of Build quotes the name of an index, other than to declare it. It misses a name
 // that is computed. It reports true for a name whose declaration it does not find, such as one that the bundler has escaped.
 func MayReadIndex(encodedBundle []byte, name string) bool {
-	decoded, err := decodeBundle(encodedBundle)
+	decoded, err := decodeBundle(encodedBundle, func(string) bool { return true })
 	if err != nil {
 		return true
 	}
