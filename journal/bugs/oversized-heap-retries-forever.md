@@ -18,3 +18,14 @@
 - **Result:** In two alternating runs of the same load on two cores, 28 of 85 and 30 of 87 other calls were refused before, and 0 of 89 and 1 of 90 after. The server's CPU time fell from 25 to 12 s.
 - **Cost:** Such a run no longer waits for memory that Go code frees within that second. It still waits for the guard's two collections.
 - **Test:** `TestOversizedHeapWaitsOnlyWhileAnotherLargeHeapExists`.
+
+## A mutation blocked its client, and twenty subscriptions kept the process full
+
+- **Found:** An independent test of these fixes, on a server with `--memory 1GiB` that held about 500 MiB.
+- **Cause:** The clients retry `overloaded` without end, and send mutations in order. And a backoff of 10 s for each query does not bound twenty of them; those that were refused beside the recognized one even retried after 50 ms.
+- **Fix:** A request gets `limit_exceeded` if it is oversized again 10 s or more after its first oversized run on that server. The oversized queries of one function share one backoff, also after a plain `overloaded`,
+  until one of them has a result. A query whose read set has changed, or that has a new subscriber or a deploy, does not wait for the others.
+- **Result:** On two cores, the mutation failed and the next one committed. Beside twenty subscriptions, a query with a heap of 8 MiB was refused in 9 of 55 calls in the first 20 s, and in 0 of 278 in the next 60 s. Before, it was 9 of 17 and then 9 of 19.
+- **Cost:** A mutation with a heap above 64 MiB fails if other work keeps the process full for 10 s. A query without an earlier result, whose rows are repaired while N others of its function stay oversized, takes about N times 10 s to recover.
+  A single call of a query still gets `overloaded` each time, and its caller decides when to stop.
+- **Tests:** `TestOnlyARequestThatStaysOversizedGetsAFinalError`, `TestOversizedQueriesOfOneFunctionShareABackoff` and `TestRepairedQueryDoesNotWaitForOtherOversizedQueries`.

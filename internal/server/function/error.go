@@ -19,8 +19,8 @@ type Error struct {
 	IsApplicationError bool
 	// IsUnsupported marks the use of something that the TypeScript runtime lacks. A TypeScript parent of the function cannot catch it either.
 	IsUnsupported bool
-	// BackgroundFailure, unless it is nil, replaces this retryable error for a subscription or a job. The run itself caused the refusal,
-	// and the server would otherwise repeat it at once and without end.
+	// BackgroundFailure, unless it is nil, replaces this retryable error for a subscription, a job, or a mutation that keeps getting it.
+	// The run itself caused the refusal, and would otherwise be repeated without end.
 	BackgroundFailure *Error
 }
 

@@ -46,6 +46,10 @@ func (i *invocation) measureRun(call *function.Call, at kv.Stamp) (outcome funct
 	} else {
 		outcome, err = i.callee.Run(call)
 	}
-	meter.Record(call, &outcome, err, clock.Now()-startTime)
+	endTime := clock.Now()
+	if err != nil {
+		err = i.executor.oversized.convertError(i.request.ID, err, endTime)
+	}
+	meter.Record(call, &outcome, err, endTime-startTime)
 	return outcome, err
 }

@@ -69,6 +69,7 @@ type Executor struct {
 	classes     sync.Map // of *functionClass, by function name
 	predictions sync.Map // of *prediction, by its key
 	homes       homeRuleCache
+	oversized   oversizedRequests
 	cpuMonitor  watchdog.CPUMonitor
 	unusedRuns  sync.Pool // of *nativeRun
 }

@@ -44,7 +44,9 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	failure, isReported := errors.AsType[*function.Error](err)
 	delay := storageRetryDelay
 	recipients := s.regroupAfterFailure(r, claimsRead)
-	if failure != nil && failure.Code == errorcode.Overloaded {
+	isOverloaded := failure != nil && failure.Code == errorcode.Overloaded
+	isOversized := isOverloaded && failure.BackgroundFailure != nil
+	if isOverloaded {
 		for _, u := range recipients {
 			u.refuseSingleQuery(failure)
 		}
@@ -52,10 +54,15 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	}
 	isReported = isReported && !failure.Code.IsRetryable()
 	q.mutex.Lock()
+	if isOversized {
+		q.wasOversized = true
+		q.profile.oversized.recordOversizedRun()
+	}
+	sharesBackoff := isOverloaded && q.wasOversized // of several oversized runs at a time, only one is recognized
 	if isReported {
 		delay = q.countFailure()
 		q.needsBroadcast = true
-	} else if errors.Is(err, kv.ErrTimeUnconfirmed) || errors.Is(err, errRunRefused) { // which can last until an operator acts
+	} else if errors.Is(err, kv.ErrTimeUnconfirmed) || errors.Is(err, errRunRefused) || sharesBackoff { // which can last until an operator acts
 		delay = q.countFailure()
 	}
 	isFirstFailure := q.failureCount == 1
@@ -85,10 +92,22 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
 		delay = storageRetryDelay
 	}
+	s.scheduleRetry(q, r.stamp, delay, sharesBackoff)
+}
+
+// scheduleRetry restarts a query that has failed at a stamp. It requires q.mutex.
+func (s *Scheduler) scheduleRetry(q *query, failedAt kv.Stamp, delay time.Duration, sharesBackoff bool) {
 	q.retryTimer = s.host.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.target = chooseNewer(q.target, s.store.GetNewestStamp())
+		newest := s.store.GetNewestStamp()
+		// A commit may have repaired the query. A removal, a new member or a deploy may have come too late to stop this timer.
+		isUnchanged := !q.isRemoved.Load() && max(q.cell.changedAt.Load(), q.minBackoffTimestamp) <= failedAt.Timestamp && newest.CatalogVersion == failedAt.CatalogVersion
+		if sharesBackoff && isUnchanged && !q.profile.oversized.admitRetry(s.host.Now(), delay) {
+			s.scheduleRetry(q, failedAt, q.countFailure(), true)
+			return
+		}
+		q.target = chooseNewer(q.target, newest)
 		q.restart()
 		s.enqueueQuery(q)
 	})

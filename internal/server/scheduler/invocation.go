@@ -25,6 +25,7 @@ type profile struct {
 	loadedRunCount atomic.Uint64 // of the first runs that have loaded keys
 	runCounts      watchdog.RunCounts
 	abandoned      abandonedRuns
+	oversized      oversizedBackoff
 	patchProfile
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.

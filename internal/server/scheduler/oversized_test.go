@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"bytes"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,5 +37,65 @@ func TestOversizedRunIsReportedAndBacksOff(t *testing.T) {
 		hasMemory.Store(true)
 		sleepFor(maxFailureDelay)
 		require.Contains(t, subscriber.getEvents(), "1")
+	})
+}
+
+func TestOversizedQueriesOfOneFunctionShareABackoff(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		overload, oversize := function.NewError(errorcode.Overloaded, "no memory is free"), function.NewError(errorcode.Overloaded, "no memory is free")
+		oversize.BackgroundFailure = function.NewLimitError("the heap is too large")
+		var runCount atomic.Int64
+		var refusal atomic.Pointer[function.Error]
+		f.program["large"] = &functiontest.Function{Body: func(*function.Call) (function.Outcome, error) {
+			runCount.Add(1)
+			if failure := refusal.Load(); failure != nil {
+				return function.Outcome{}, failure
+			}
+			return function.Outcome{Value: []byte("1")}, nil
+		}}
+		refusal.Store(oversize)
+		var subscribers []*recorder
+		for index := range 20 {
+			subscribers = append(subscribers, f.subscribe(newRequest("large", strconv.Itoa(index))))
+		}
+		sleepFor(2 * maxFailureDelay)
+		for _, failure := range []*function.Error{oversize, overload} {
+			refusal.Store(failure)
+			runCount.Store(0)
+			sleepFor(10 * maxFailureDelay)
+			require.InDelta(t, 10, runCount.Load(), 1)
+		}
+
+		refusal.Store(nil)
+		sleepFor(2*maxFailureDelay + time.Second)
+		for _, subscriber := range subscribers {
+			require.Subset(t, subscriber.getEvents(), []string{"limit_exceeded", "1"})
+		}
+	})
+}
+
+func TestRepairedQueryDoesNotWaitForOtherOversizedQueries(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		refusal := function.NewError(errorcode.Overloaded, "no memory is free")
+		refusal.BackgroundFailure = function.NewLimitError("the heap is too large")
+		f.program["large"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			value, err := call.Snapshot.Get(bytes.Trim(call.Arguments, `"`))
+			if string(value) == "large" {
+				return function.Outcome{}, refusal
+			}
+			return function.Outcome{Value: value}, err
+		}}
+		var subscribers []*recorder
+		for index := range 20 {
+			subscribers = append(subscribers, f.subscribe(newRequest("large", strconv.Itoa(index))))
+			f.write(strconv.Itoa(index), "large")
+		}
+		for index := range 3 {
+			sleepFor(5 * maxFailureDelay)
+			require.Contains(t, subscribers[index].getEvents(), "limit_exceeded")
+			f.write(strconv.Itoa(index), "small")
+			sleepFor(maxFailureDelay + time.Second)
+			require.Contains(t, subscribers[index].getEvents(), "small")
+		}
 	})
 }

@@ -58,6 +58,9 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 	}
 	recipients := q.takeRecipients(label, isForAll)
 	q.current = labeled
+	if q.wasOversized {
+		q.profile.oversized.reset()
+	}
 	q.recordLabel(labeled.label, now)
 	return recipients
 }

@@ -36,6 +36,7 @@ type schedule struct {
 	state        queryState
 	wasAborted   bool // since the last label, a run has read a span that was not resolved
 	isProbing    bool // the next run does not wait for the frontiers of the read set
+	wasOversized bool // since the last label; see oversizedBackoff
 	failureCount int  // since the last label
 	// class is the most urgent class in which a refresh was requested. isServed means that a refresh has begun since.
 	class    batch.Class
@@ -106,7 +107,7 @@ func (m *schedule) requeue(isProbe bool) { m.state, m.isProbing = queued, isProb
 
 // recordLabel precedes the delivery of a result at label.
 func (m *schedule) recordLabel(label kv.Stamp, now time.Duration) {
-	m.target, m.pendingSince, m.failureCount, m.wasAborted = chooseNewer(m.target, label), now, 0, false
+	m.target, m.pendingSince, m.failureCount, m.wasAborted, m.wasOversized = chooseNewer(m.target, label), now, 0, false, false
 }
 
 // finish follows the delivery of a result at label.
