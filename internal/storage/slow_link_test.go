@@ -180,3 +180,18 @@ func TestKnownIssueLargeCommitOnSlowLinksDelaysOthers(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestLargeReadReplyCrossesASlowLinkOnce(t *testing.T) {
+	const rowBytes = 900_000
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.write(strings.Repeat("v", rowBytes), "a")
+		stamp, replyCount := c.getStamp(), 0
+		c.sleep(time.Second)
+		c.observeMessages(func(_ network.Packet, message *wire.Message) { replyCount += message.SizeVT() / rowBytes })
+		c.limitLinks(func(packet network.Packet) bool { return packet.To == "client" })
+		_, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
+		require.NoError(t, err)
+		c.sleep(5 * time.Second)
+		require.Equal(t, 1, replyCount)
+	})
+}

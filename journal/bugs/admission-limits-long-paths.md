@@ -42,3 +42,5 @@ These come from the model of that test, not from real processes. The window with
   It now requires a refusal once the backlog holds 2.5 s of the offered load, which at a lower goodput is sooner.
 - **Open:** A path of about 500 ms or more, which the highest target leaves too little headroom, and a path that grows during a lasting backlog, which only the next drain measures.
   Allowing the base to rise during such a backlog made servers displace each other. `TestKnownIssueVeryLongOrGrowingPathCausesRefusals` shows both.
+- **A further attempt:** A highest target of 1 s instead of 600 ms still had 3,557 refusals on the path of 600 ms in the model, and as many as before on the growing one.
+  It also left a queue of 263 ms in `TestOverloadReturnsToAShortQueueAfterThePathHasShortened`, whose bound is 250.

@@ -112,11 +112,15 @@ func (r *reader) sendReads() time.Duration {
 	}
 	for _, read := range r.inFlight {
 		if r.now >= read.resendTime {
-			read.sendToLeader(read.route)
-			if read.resendDelay > 0 {
+			isRepeated := read.resendDelay > 0
+			// An envelope that is arriving may be the answer, or precede it. A copy would only lengthen the link's queue.
+			if !isRepeated || !r.mesh.IsReceiving(read.route.node.address) {
+				read.sendToLeader(read.route)
+				read.resendDelay = max(2*read.resendDelay, minReadResendDelay)
+			}
+			if isRepeated {
 				r.feed.searchLocks(read.route.Region.GetSpan(), r.stamp.Timestamp, r.now)
 			}
-			read.resendDelay = max(2*read.resendDelay, minReadResendDelay)
 			read.resendTime = r.now + read.resendDelay
 		}
 		wakeTime = min(wakeTime, read.resendTime)
