@@ -23,8 +23,8 @@ const (
 	// unchangedRetryDelay is the delay of a retry, for each abandoned run of the query, if no commit is known to have changed its
 	// inputs. The reads of an abandoned run are unknown, so a change may still have ended the cause.
 	unchangedRetryDelay = 5 * time.Second
-	// undelayedRunCount is the number of abandoned runs that do not add to that delay for the first attempt of a new query at a later
-	// timestamp. Such a query has no read set that would show a change.
+	// undelayedRunCount is the number of abandoned runs that do not add to that delay for a new caller, at a later timestamp, of a
+	// query without a result. Such a query has no read set that would show a change.
 	undelayedRunCount = 16
 )
 
@@ -136,7 +136,8 @@ func (s *Scheduler) findBlockingRun(r *refresh, runs []*abandonedRun) *abandoned
 	hasChanged := r.query.cell.changedAt.Load() > last.stamp.Timestamp
 	delayedCount := len(runs)
 	r.query.mutex.Lock()
-	if r.previous.result == nil && r.query.failureCount == 0 && r.stamp.Timestamp != last.stamp.Timestamp {
+	hasNewCaller := r.query.failureCount == 0 || r.query.minBackoffTimestamp > last.stamp.Timestamp
+	if r.previous.result == nil && hasNewCaller && r.stamp.Timestamp != last.stamp.Timestamp {
 		delayedCount -= undelayedRunCount
 	}
 	r.query.mutex.Unlock()

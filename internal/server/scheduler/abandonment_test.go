@@ -230,18 +230,27 @@ func TestAbandonedRunIsAFinalErrorOnlyAtItsTimestamp(t *testing.T) {
 }
 
 func TestSingleQueryRunsAfterACommitHasEndedTheCauseOfBlockedRuns(t *testing.T) {
-	runStuckFixture(t, 2, func(t *testing.T, f *fixture, _ *stuckFunction) {
-		for index := range 4 {
-			f.write("a", "block"+strconv.Itoa(index))
-			_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
-			require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
-			sleepFor(time.Second)
-		}
-		f.write("a", "new")
-		result, _, err := f.Query(newRequest("stuck", "a"), time.Second)
-		require.NoError(t, err)
-		require.Equal(t, "new", string(result.Value))
-	})
+	for _, hasSubscriber := range []bool{false, true} {
+		runStuckFixture(t, 2, func(t *testing.T, f *fixture, _ *stuckFunction) {
+			var subscriber *recorder
+			for index := range 4 {
+				f.write("a", "block"+strconv.Itoa(index))
+				if hasSubscriber && index == 3 {
+					subscriber = f.subscribe(newRequest("stuck", "a"))
+				}
+				_, _, err := f.Query(newRequest("stuck", "a"), time.Minute)
+				require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
+				sleepFor(time.Second)
+			}
+			f.write("a", "new")
+			result, _, err := f.Query(newRequest("stuck", "a"), time.Second)
+			require.NoError(t, err)
+			require.Equal(t, "new", string(result.Value))
+			if hasSubscriber {
+				subscriber.requireEvents("stale", "function_timeout", "new")
+			}
+		})
+	}
 }
 
 func TestSingleQueryThatCannotRunGetsARetryableError(t *testing.T) {
