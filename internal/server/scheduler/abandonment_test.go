@@ -308,3 +308,24 @@ func TestKnownIssueLoopingGoQueryIsNotRetried(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+// See journal/bugs/repaired-row-keeps-function-timeout.md.
+func TestKnownIssueRepairedGoQueryWithoutAResultRecoversLate(t *testing.T) {
+	runStuckFixture(t, 2, func(t *testing.T, f *fixture, stuck *stuckFunction) {
+		f.write("a", "block")
+		r := f.subscribe(newRequest("stuck", "a"))
+		for second := 0; stuck.blockedCount.Load() < 8; second++ {
+			require.Less(t, second, 600)
+			sleepFor(time.Second)
+		}
+		f.write("a", "new")
+		sleepFor(2 * maxFailureDelay)
+		var violation error
+		if events := r.getEvents(); !slices.Contains(events, "new") {
+			violation = fmt.Errorf("the events are %q, %v after the repair", events, 2*maxFailureDelay)
+		}
+		knownissue.ExpectFailure(t, violation)
+		sleepFor(time.Minute)
+		r.requireEvents("stale", "function_timeout", "new")
+	})
+}
