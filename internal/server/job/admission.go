@@ -16,11 +16,15 @@ const (
 	// Functions whose runs compute for slowRunTime or longer together get the computation of maxSlowShareCount functions.
 	slowRunTime       = maxQueuedTime / 10
 	maxSlowShareCount = 2
+	// maxWaitingCount bounds the admissionState.waitingCount at which further jobs of a function start. Those of a hot row would
+	// otherwise start faster than they commit.
+	maxWaitingCount = maxConcurrentCount
 )
 
 // admissionState is the part of a functionState that concerns this file. Runner.mutex guards it.
 type admissionState struct {
 	admittedCount   int           // of attempts whose run may still need a processor
+	waitingCount    int           // of attempts that wait for their turn at a key, and then run again
 	meanComputeTime time.Duration // zero until a run has ended
 }
 
@@ -40,8 +44,11 @@ func (s *admissionState) isSlow() bool { return s.meanComputeTime >= slowRunTime
 
 // countAdmissibleRuns requires r.mutex.
 func (r *Runner) countAdmissibleRuns(state *functionState) int {
+	if state.waitingCount >= maxWaitingCount {
+		return 0
+	}
 	share := maxQueuedTime * time.Duration(r.Pool.GetProcessorShare())
-	remaining := share - state.getQueuedTime()
+	remaining := share - state.getQueuedTime() - time.Duration(state.waitingCount)*state.getRunCost()
 	if state.isSlow() {
 		remainingForAll := maxSlowShareCount * share
 		for _, other := range r.functions {
@@ -65,6 +72,9 @@ func (r *Runner) countAdmissibleJobs(functionName string, callee function.Functi
 	defer r.mutex.Unlock()
 	if state.isSlow() { // jobs that start together reach the queue in any order
 		return min(r.countAdmissibleRuns(state), r.Pool.GetProcessorShare())
+	}
+	if state.waitingCount >= maxWaitingCount/2 { // further jobs would probably return to the backlog
+		return min(r.countAdmissibleRuns(state), max(0, maxWaitingCount-state.waitingCount))
 	}
 	return r.countAdmissibleRuns(state)
 }
@@ -97,4 +107,19 @@ func (a *attempt) tryAdmit() bool {
 		})
 	}
 	return a.isAdmitted
+}
+
+// observeTurnWait implements mutation.Call.ObserveTurnWait. A waiting attempt counts against its function instead of holding a slot.
+func (a *attempt) observeTurnWait(isWaiting bool) {
+	change := -1
+	if isWaiting {
+		change = 1
+		if a.slotTimer != nil && a.slotTimer.Stop() {
+			<-a.slots
+		}
+	}
+	state := a.getFunctionState(a.job.Function)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	state.waitingCount += change
 }

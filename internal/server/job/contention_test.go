@@ -1,6 +1,7 @@
 package job_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/cluster/mesh"
 	"github.com/readset/readset/internal/cluster/wire"
@@ -143,5 +145,78 @@ func checkWritesBesideSlowJobs(t *testing.T) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, endCount-startCount, maxPrecedingCount, "jobs that one write waited for")
 		startCount = endCount
+	}
+}
+
+// slowCommitStore delays each commit.
+type slowCommitStore struct {
+	kv.Store
+	delay time.Duration
+}
+
+func (s slowCommitStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	time.AfterFunc(s.delay, func() {
+		s.Store.StartCommit(transaction, timeout, done)
+		s.Flush()
+	})
+}
+
+// newBurstApp has "burst:schedule", whose jobs each add 1 to row 0, except for a later one of another function, which adds 1 to row 1.
+func newBurstApp(runTime time.Duration) *readset.App {
+	app := readset.NewApp()
+	app.Version = "1"
+	counters := readset.NewTable[counter](app, "counters", "id")
+	add := func(ctx *readset.MutationContext, row counter) (int, error) {
+		stored, err := counters.Get(ctx, row.ID)
+		if err != nil {
+			return 0, err
+		}
+		time.Sleep(runTime)
+		if stored != nil {
+			row.JobCount += stored.JobCount
+		}
+		return row.JobCount, counters.Put(ctx, &row)
+	}
+	readset.Mutation(app, "burst:add", add)
+	readset.Mutation(app, "burst:addOther", add)
+	readset.Query(app, "burst:get", func(ctx *readset.QueryContext, row counter) (int, error) {
+		stored, err := counters.Get(ctx, row.ID)
+		return cmp.Or(stored, &row).JobCount, err
+	})
+	readset.Mutation(app, "burst:schedule", func(ctx *readset.MutationContext, burst counter) (bool, error) {
+		for range burst.JobCount {
+			if _, err := ctx.RunAfter(time.Second, "burst:add", counter{JobCount: 1}); err != nil {
+				return false, err
+			}
+		}
+		_, err := ctx.RunAfter(2*time.Second, "burst:addOther", counter{ID: 1, JobCount: 1})
+		return true, err
+	})
+	return app
+}
+
+func TestBurstOfJobsOnOneRowKeepsItsRateAndDelaysNoOtherFunction(t *testing.T) {
+	for _, test := range []struct {
+		jobCount             int
+		commitDelay, runTime time.Duration
+	}{{jobCount: 900, commitDelay: 40 * time.Millisecond}, {jobCount: 300, runTime: 150 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := slowCommitStore{startStorageNode(t), test.commitDelay}
+			node := catalogtest.StartApp(t, store, newBurstApp(test.runTime))
+			runner := job.NewRunner(job.Config{Pool: newPool(t, store), Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer cancel()
+			running.Go(func() { runner.Run(ctx) })
+
+			node.MustCall(t, "burst:schedule", `{"id":0,"jobCount":1}`) // the first runs of a function start one at a time
+			time.Sleep(5 * time.Second)
+			node.MustCall(t, "burst:schedule", fmt.Sprintf(`{"id":0,"jobCount":%d}`, test.jobCount))
+			time.Sleep(3500 * time.Millisecond)
+			require.Equal(t, "2", node.MustCall(t, "burst:get", `{"id":1,"jobCount":0}`))
+			time.Sleep(time.Duration(test.jobCount) * (test.commitDelay + test.runTime) * 3 / 2)
+			require.Equal(t, fmt.Sprint(1+test.jobCount), node.MustCall(t, "burst:get", `{"id":0,"jobCount":0}`))
+		})
 	}
 }

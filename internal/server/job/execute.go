@@ -145,7 +145,7 @@ func (a *attempt) finish(ctx context.Context, change jobChange, err error) (outc
 	return outcomeRetried, nil, err
 }
 
-// transact holds a slot while body runs, and for at most slotIdleTimeout afterwards.
+// transact holds a slot while body runs, and for at most slotIdleTimeout afterwards, unless it waits for its turn at a key.
 func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobChange]) (jobChange, error) {
 	call := mutation.NewCall(a.Transactor, func(snapshot function.Snapshot, at kv.Stamp) (jobChange, []kv.Pair, error) {
 		if !a.stopSlotTimer() {
@@ -159,6 +159,7 @@ func (a *attempt) transact(timeout time.Duration, body mutation.ResultBody[jobCh
 		return body(snapshot, at)
 	})
 	call.FailsIfBlocked, call.RunsFunction, call.RetryKey = true, true, string(a.key)
+	call.ObserveTurnWait = a.observeTurnWait
 	return call.Commit(timeout)
 }
 

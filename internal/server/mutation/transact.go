@@ -50,6 +50,8 @@ type Call[Result any] struct {
 	RunsFunction bool
 	// RetryKey, unless it is empty, is equal for the Calls that retry the same work, whose late attempts add up.
 	RetryKey string
+	// ObserveTurnWait, unless nil, is called before and after each wait behind other Calls that write the same keys; see turn.go.
+	ObserveTurnWait func(isWaiting bool)
 
 	transactor       *Transactor
 	body             ResultBody[Result]
@@ -69,6 +71,7 @@ func NewCall[Result any](transactor *Transactor, body ResultBody[Result]) *Call[
 func (c *Call[Result]) Commit(timeout time.Duration) (result Result, _ error) {
 	t := c.transactor
 	only := &member{deadline: t.host.Now() + timeout, timeout: timeout, retryKey: c.RetryKey, failsIfBlocked: c.FailsIfBlocked, isOutcomeUnknown: c.isOutcomeUnknown}
+	only.observeTurnWait = c.ObserveTurnWait
 	stamp, err := t.store.GetFreshStamp(timeout)
 	if err != nil && c.isOutcomeUnknown {
 		return result, kv.ErrOutcomeUnknown

@@ -58,7 +58,8 @@ type member struct {
 	isBatchingDisabled bool
 	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
 	failsIfBlocked   bool
-	isOutcomeUnknown bool // some attempt may have committed it
+	observeTurnWait  func(isWaiting bool) // see Call.ObserveTurnWait
+	isOutcomeUnknown bool                 // some attempt may have committed it
 	failureCount     int
 	lastFailureTime  time.Duration
 	soloAttempt      *kv.Transaction // with which it joined a queue

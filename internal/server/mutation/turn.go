@@ -36,7 +36,7 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 	if x.queues.addTurn(current) {
 		x.transferKeys()
 		only.observeWait(attempt, x.computeTime)
-		if !current.started.Wait(max(0, x.getTimeout())) {
+		if !x.waitForPredecessors() {
 			return kv.ErrConflict
 		}
 		if x.joinQuickOwner(attempt) {
@@ -54,6 +54,15 @@ func (x *transaction) awaitTurn(attempt *kv.Transaction) error {
 	queues := &x.queues
 	x.host.AfterFunc(keyWaitTimeout+x.getReservationTime(), func() { queues.endTurn(current) })
 	return nil
+}
+
+// waitForPredecessors reports whether x.turn has started in time.
+func (x *transaction) waitForPredecessors() bool {
+	if observe := x.members[0].observeTurnWait; observe != nil {
+		observe(true)
+		defer observe(false)
+	}
+	return x.turn.started.Wait(max(0, x.getTimeout()))
 }
 
 // joinQuickOwner moves the only member to the queue of an owner that runs the same function so quickly that one group can take
