@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -115,10 +116,21 @@ func (x *transaction) mergeIntoOwner(attempt *kv.Transaction) bool {
 	return true
 }
 
+// hashWrittenKeys also counts as a key each range that attempt reads and writes into. Two such transactions conflict like writers of one
+// key, although they may share none, as when each counts the rows of a group and inserts another.
 func hashWrittenKeys(attempt *kv.Transaction) []uint64 {
 	written := make([]uint64, len(attempt.Writes))
 	for index, write := range attempt.Writes {
 		written[index] = xxh3.Hash(write.Key)
+	}
+	for _, span := range attempt.Reads {
+		if span.IsPoint() {
+			continue
+		}
+		index, _ := slices.BinarySearchFunc(attempt.Writes, span.Start, func(write kv.Pair, key []byte) int { return bytes.Compare(write.Key, key) })
+		if index < len(attempt.Writes) && span.Contains(attempt.Writes[index].Key) {
+			written = append(written, xxh3.HashSeed(span.End, xxh3.Hash(span.Start)))
+		}
 	}
 	return written
 }
