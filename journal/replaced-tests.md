@@ -203,3 +203,9 @@ These fixes were then reverted one at a time.
 | Oversized heaps in the VM, the scheduler and jobs; a job's start by the server's clock; the retained timestamp in the catalog, storage and a restore; the backup's marker; stopped timers; accepted pages and lazy modules; nginx's connect timeout | Their tests failed |
 | The error that passes an oversized heap from the VM to its caller | No test of its package failed. Now `TestOnlyAnOversizedHeapIsABackgroundFailure` does |
 | The key by which a job's late attempts add up | Likewise. Now `TestLateRunsOfASlowJobAddUpAcrossItsTransactions` fails |
+
+## The waits of `interrupted-snapshots`
+
+The scenario failed 5 of 1,200 seeds, since its own limit of 8 KiB/s makes a snapshot outlast the 30 s in which a split and the disks must finish. Those two waits now follow the rule of the others.
+A model that did not write the change found it as strict: a wait continues only while snapshots at that rate fill nine tenths of it, and have sent no more than one copy of each region for each follower.
+A stalled or repeated transfer thus still fails. The time now adds up over senders, which is looser, and so do the bytes, which is stricter.
