@@ -162,3 +162,12 @@ func TestKnownIssueActionDropsCodeThatWaitsOnlyForATimer(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	}
 }
+
+// The errors have more than the limit of a heap in all.
+func TestActionKeepsOnlyTheErrorsOfCallsThatItRefersTo(t *testing.T) {
+	t.Parallel()
+	f := deployHandler(t, "", `const first = await ctx.runQuery("app:missing").catch((error) => error);
+		for (let count = 0; count < 300; count++) await ctx.runQuery("app:missing").catch((error) => { error.buffer = new ArrayBuffer(2 << 20); });
+		throw first;`)
+	require.Contains(t, f.requireFailure(f.admin, "app:run", nil, errorcode.FunctionError).Message, "app:missing")
+}

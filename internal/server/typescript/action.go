@@ -37,6 +37,10 @@ type actionRun struct {
 	hasAbandonedCode bool
 	hasDroppedTimer  bool // of the app
 
+	callErrors []quickjs.Value // the keys of hostErrors with which calls were rejected
+	// errorReleaseCount is the length at which callErrors is next searched for errors that the app has dropped.
+	errorReleaseCount int
+
 	calls       map[int]*actionCall // by id, until they are settled
 	lastCallID  int
 	callSlots   chan struct{} // has an element for each call that has started

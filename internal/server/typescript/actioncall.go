@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/readset/readset/internal/base/process"
@@ -185,11 +186,31 @@ func (i *instance) deliverOutcome(call *actionCall) (err error) {
 		return err
 	}
 	_, err = i.callExport(i.actionRuntime, "settleOperation", quickjs.NewNumber(float64(call.id)), quickjs.NewBoolean(call.err != nil), result, content)
-	if call.err == nil { // hostErrors keeps an error
+	if call.err == nil {
 		i.vm.Release(result)
 		i.vm.Release(content)
+	} else {
+		i.releaseDroppedErrors()
+		i.action.callErrors = append(i.action.callErrors, result)
 	}
 	return err
+}
+
+// releaseDroppedErrors frees the errors of calls to which only hostErrors refers, in amortized constant time.
+func (i *instance) releaseDroppedErrors() {
+	a := i.action
+	if len(a.callErrors) < a.errorReleaseCount {
+		return
+	}
+	a.callErrors = slices.DeleteFunc(a.callErrors, func(thrown quickjs.Value) bool {
+		if i.hostErrors[thrown] == nil || thrown.GetReferenceCount() > 1 {
+			return false
+		}
+		delete(i.hostErrors, thrown)
+		i.vm.Release(thrown)
+		return true
+	})
+	a.errorReleaseCount = 2 * len(a.callErrors)
 }
 
 // newCallError returns the Error with which a call is rejected, or an error that ends the run.

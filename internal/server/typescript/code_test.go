@@ -61,3 +61,24 @@ func TestActionKeepsOnlyItsModuleInMemory(t *testing.T) {
 	require.Eventually(t, func() bool { runtime.GC(); return other.Value() == nil }, time.Minute, 10*time.Millisecond)
 	runtime.KeepAlive(action)
 }
+
+func TestConversionToJSONKeepsNoText(t *testing.T) {
+	t.Parallel()
+	limits := defaultLimits
+	limits.MemoryBytes, limits.RunTime = 4<<20, time.Hour
+	app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": listModule}), limits)
+	require.NoError(t, err)
+	query := app.findFunction("app:list").(*boundFunction)
+	sandbox, err := newInstance(query.program.code, query.module, false, func(i *instance) error {
+		// The general conversion also takes a plain value.
+		text := i.vm.NewString(strings.Repeat("x", 64<<10))
+		for range 64 {
+			if _, err := i.appendGeneralJSON(nil, text, false); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	sandbox.vm.Close()
+}

@@ -141,6 +141,7 @@ func (i *instance) appendGeneralJSON(buffer []byte, v quickjs.Value, isStored bo
 		return nil, err
 	}
 	general, err := i.readString(result, "the result of JSON.stringify")
+	i.vm.Release(result)
 	return append(buffer, general...), err
 }
 

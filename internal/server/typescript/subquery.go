@@ -77,7 +77,9 @@ func (i *instance) newSubqueryRow(row patch.SubresultRow, id patch.RowID) (quick
 }
 
 func (i *instance) rethrowApplicationError(cause *function.Error) error {
-	thrown, err := i.callRuntime("createApplicationError", i.vm.NewString(cause.Message), i.vm.NewString(string(cause.Data)))
+	message, data := i.vm.NewString(cause.Message), i.vm.NewString(string(cause.Data))
+	thrown, err := i.callRuntime("createApplicationError", message, data)
+	i.vm.Recycle(message, data)
 	if err != nil {
 		return err
 	}

@@ -46,10 +46,13 @@ type asyncState struct {
 
 	tracksPromises  bool
 	trackedPromises []trackedPromise // in the order of their tracking; some may be settled
+	// trackPromise removes the unneeded trackedPromises at this length, or when the arena exceeds this size.
+	releaseCount, releaseHeapBytes int
 }
 
 func (s *asyncState) reset() {
 	s.continuations, s.jobs, s.nextJobIndex, s.trackedPromises = s.continuations[:0], s.jobs[:0], 0, s.trackedPromises[:0]
+	s.releaseCount, s.releaseHeapBytes = 0, 0
 }
 
 func (vm *VM) installContinuations() {

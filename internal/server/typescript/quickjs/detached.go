@@ -44,13 +44,17 @@ func callPromiseThen(tls *libc.TLS, context uintptr, this engine.TJSValue, argum
 	return promise
 }
 
+const minReleaseCount = 16
+
 func (vm *VM) trackPromise(tracked trackedPromise) {
 	if !tracked.promise.IsPending() {
 		return
 	}
-	if len(vm.trackedPromises) == cap(vm.trackedPromises) {
+	// Releasing takes amortized constant time. A growing heap may be full of the values of a few promises.
+	if usedBytes := vm.arena.getHeader().usedBytes; len(vm.trackedPromises) >= vm.releaseCount || usedBytes > vm.releaseHeapBytes {
 		vm.releaseSettledPromises(len(vm.trackedPromises))
-		vm.trackedPromises = slices.Grow(vm.trackedPromises, len(vm.trackedPromises)) // so that releasing takes amortized constant time
+		vm.releaseUnreachablePromises()
+		vm.releaseCount, vm.releaseHeapBytes = 2*len(vm.trackedPromises)+minReleaseCount, usedBytes+usedBytes/8
 	}
 	vm.trackedPromises = append(vm.trackedPromises, trackedPromise{tracked.promise.retain(), tracked.function.retain(), tracked.source.retain()})
 }
@@ -61,13 +65,52 @@ func (vm *VM) releaseSettledPromises(count int) {
 		if tracked.promise.IsPending() {
 			return false
 		}
-		vm.Release(tracked.promise)
-		vm.Release(tracked.function)
-		vm.Release(tracked.source)
+		vm.releaseTracked(tracked)
 		return true
 	})
 	vm.trackedPromises = vm.trackedPromises[count-len(kept):]
 	copy(vm.trackedPromises, kept)
+}
+
+func (vm *VM) releaseTracked(tracked trackedPromise) {
+	vm.Release(tracked.promise)
+	vm.Release(tracked.function)
+	vm.Release(tracked.source)
+}
+
+// releaseUnreachablePromises removes the promises that nothing can settle, unless GetPendingWork counts them. The loser of a race
+// refers to the winner's value, so a loop of races would otherwise keep all of those.
+func (vm *VM) releaseUnreachablePromises() {
+	trackedCounts := map[Value]int{}
+	for _, tracked := range vm.trackedPromises {
+		trackedCounts[tracked.promise]++
+		trackedCounts[tracked.source]++
+	}
+	isUnreachable, isLoser, followsLoser := map[Value]bool{}, map[Value]bool{}, map[Value]bool{}
+	// Whatever can settle a promise has a reference to it.
+	hasNoResolver := func(promise Value) bool {
+		return promise.IsPending() && (isUnreachable[promise] || promise.GetReferenceCount() == trackedCounts[promise])
+	}
+	var removed []trackedPromise // releasing them at once would change the reference counts
+	vm.trackedPromises = slices.DeleteFunc(vm.trackedPromises, func(tracked trackedPromise) bool {
+		if !hasNoResolver(tracked.source) && !hasNoResolver(tracked.promise) {
+			return false
+		}
+		isUnreachable[tracked.promise], followsLoser[tracked.promise] = true, tracked.isAfterLostRace(followsLoser)
+		if !followsLoser[tracked.promise] && vm.isAppFunction(tracked.function) && !vm.leadsToLostRace(tracked.promise, isLoser) {
+			return false
+		}
+		removed = append(removed, tracked)
+		return true
+	})
+	for _, tracked := range removed {
+		vm.releaseTracked(tracked)
+	}
+}
+
+// isAfterLostRace reports whether the callback would settle a race that is decided, or follows one of followsLoser, which would.
+func (t trackedPromise) isAfterLostRace(followsLoser map[Value]bool) bool {
+	return followsLoser[t.source] || t.source.IsPending() && hasLostRace(t.function)
 }
 
 // GetPendingWork returns the largest class among the app's code that the current run has still to execute.
@@ -80,7 +123,7 @@ func (vm *VM) GetPendingWork() PendingWork {
 	for ; count < len(vm.trackedPromises) && largest != BackgroundWork; count++ {
 		switch tracked := vm.trackedPromises[count]; {
 		case !tracked.promise.IsPending():
-		case followsLoser[tracked.source] || tracked.source.IsPending() && hasLostRace(tracked.function):
+		case tracked.isAfterLostRace(followsLoser):
 			followsLoser[tracked.promise] = true
 		case !vm.isAppFunction(tracked.function):
 			if tracked.source == Undefined {

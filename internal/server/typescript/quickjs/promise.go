@@ -103,6 +103,12 @@ func getPromiseState(promise Value) *engine.TJSPromiseData {
 func trackRejection(_ *libc.TLS, context uintptr, promise, _ engine.TJSValue, isHandled int32, _ uintptr) {
 	if isHandled == 0 {
 		vm := getVM(context)
+		// Most rejections are handled before the next one. Older ones are left, so that this takes constant time.
+		for last := len(vm.rejections) - 1; last >= 0 && getPromiseState(vm.rejections[last]).Fis_handled != 0; last-- {
+			handled := vm.rejections[last]
+			vm.rejections = vm.rejections[:last]
+			vm.Release(handled)
+		}
 		vm.rejections = append(vm.rejections, fromEngine(promise).retain())
 	}
 }

@@ -59,6 +59,9 @@ func (v Value) retain() Value {
 	return v
 }
 
+// GetReferenceCount requires an object.
+func (v Value) GetReferenceCount() int { return int(*getReferenceCount(v.getAddress())) }
+
 // Release drops a reference.
 func (vm *VM) Release(v Value) {
 	if v.tag < 0 {
