@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -223,5 +224,24 @@ func TestDrainCancelsAMoveToTheNode(t *testing.T) {
 		require.NoError(t, c.client.SetStoreState(c.getStoreID(3), wire.StoreRecord_ACTIVE, timeout))
 		require.NoError(t, c.client.SetStoreState(c.getStoreID(1), wire.StoreRecord_DRAINING, timeout))
 		require.NoError(t, c.client.MoveRegion(regionID, targetStoreIDs, 0, timeout), "a draining node may keep its voter")
+	})
+}
+
+func TestMoveToADeadNodeDoesNotBlockARepair(t *testing.T) {
+	runCluster(t, 5, storage.Tuning{Placement: placement.Options{RepairDelay: 5 * time.Second}}, func(c *testCluster) {
+		regionID, targetStoreIDs, failedStoreID := c.findRegion("z").Region.Id, c.getStoreIDs(0, 1, 3), c.getStoreID(2)
+		c.moveRegion(wire.SystemRegionID, 0, 1, 4)
+		c.moveRegion(regionID, 0, 1, 2)
+		c.nodes[3].Kill()
+		var moveErr error
+		c.host.Go(func() { moveErr = c.client.MoveRegion(regionID, targetStoreIDs, 0, 10*time.Minute) })
+		c.sleep(time.Second)
+		c.nodes[2].Kill()
+		c.waitUntil("the region is repaired", time.Minute, func() bool { return c.findRegion("z").Region.FindReplica(failedStoreID) == nil })
+		require.NoError(t, moveErr)
+
+		require.NoError(t, c.client.SetStoreState(targetStoreIDs[2], wire.StoreRecord_DECOMMISSIONING, timeout))
+		c.waitUntil("the move ends", timeout, func() bool { return moveErr != nil })
+		require.ErrorContains(t, moveErr, "at node3 is decommissioning")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/clusterversion"
@@ -295,10 +296,8 @@ func (a *admin) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreI
 		} else if report == nil {
 			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)
 		}
-		for _, storeID := range voterStoreIDs {
-			if store := status.Info.FindStore(storeID); store.GetState() == wire.StoreRecord_DRAINING && !report.Region.HasVoter(storeID) {
-				return "", nil, fmt.Errorf("%w: node %s is draining, so it cannot become a voter of region %d; undrain it first", kv.ErrInvalid, store.Address, regionID)
-			}
+		if obstacle, err := checkNewVoters(status, report.Region, voterStoreIDs); obstacle != "" || err != nil {
+			return obstacle, nil, err
 		}
 		isLeaderOnly, targetStoreIDs := len(voterStoreIDs) == 0, voterStoreIDs
 		hasVoters := report.Region.HasMembership(voterStoreIDs) && report.HasPinnedVoters() && !report.IsChanging
@@ -323,6 +322,24 @@ func (a *admin) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreI
 		}}}
 		return fmt.Sprintf("region %d is still moving", regionID), []regionCommand{{report, message}}, nil
 	})
+}
+
+// checkNewVoters returns an error if one of storeIDs must not become a voter of region, or describes one that is down. Each repetition
+// of an operation renews it, and a region with an operation is not repaired.
+func checkNewVoters(status *wire.Status, region *wire.Region, storeIDs []uint64) (obstacle string, _ error) {
+	for _, store := range status.Stores {
+		record := store.Record
+		switch {
+		case !slices.Contains(storeIDs, record.Id) || region.HasVoter(record.Id):
+		case record.State == wire.StoreRecord_DRAINING:
+			return "", fmt.Errorf("%w: node %s is draining, so it cannot become a voter of region %d; undrain it first", kv.ErrInvalid, record.Address, region.Id)
+		case record.State != wire.StoreRecord_ACTIVE:
+			return "", fmt.Errorf("%w: store %016x at %s is %s, so it cannot become a voter of region %d", kv.ErrInvalid, record.Id, record.Address, strings.ToLower(record.State.String()), region.Id)
+		case store.SilenceMillis > uint64(MaxLiveSilence.Milliseconds()):
+			obstacle = fmt.Sprintf("region %d waits for node %s, which is down", region.Id, record.Address)
+		}
+	}
+	return obstacle, nil
 }
 
 // FindRegion returns the report of a region, or nil.
