@@ -56,7 +56,7 @@ const (
 	OracleTerms
 	// SearchTerms means that every server computes the terms of index.TermsByCategory, and that a full table of snapshot
 	// protections merges further protections instead of refusing them.
-	// An action's calls can pass through storage to another server.
+	// An action's calls can pass through storage to another server, and the chunks of a snapshot travel in fragments.
 	SearchTerms
 	end
 

@@ -290,13 +290,14 @@ func (x *PeerBatch) GetFragmentAck() uint64 {
 
 // Fragment is a part of an encoded RaftMessage. The acknowledgements only limit the sender's rate: no fragment is sent again.
 type Fragment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // from 1, in each boot of the sender
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsFirst       bool                   `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
-	IsLast        bool                   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // from 1, in each boot of the sender
+	Data            []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsFirst         bool                   `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	IsLast          bool                   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	IsSnapshotChunk bool                   `protobuf:"varint,5,opt,name=is_snapshot_chunk,json=isSnapshotChunk,proto3" json:"is_snapshot_chunk,omitempty"` // the fragments encode a SnapshotChunk instead; needs clusterversion.SearchTerms
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fragment) Reset() {
@@ -353,6 +354,13 @@ func (x *Fragment) GetIsFirst() bool {
 func (x *Fragment) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *Fragment) GetIsSnapshotChunk() bool {
+	if x != nil {
+		return x.IsSnapshotChunk
 	}
 	return false
 }
@@ -1107,12 +1115,13 @@ const file_peer_proto_rawDesc = "" +
 	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\x12>\n" +
 	"\x0ffrozen_attempts\x18\x1e \x03(\v2\x15.readset.MergeAttemptR\x0efrozenAttempts\x12/\n" +
 	"\tfragments\x18\x1f \x03(\v2\x11.readset.FragmentR\tfragments\x12!\n" +
-	"\ffragment_ack\x18  \x01(\x04R\vfragmentAck\"n\n" +
+	"\ffragment_ack\x18  \x01(\x04R\vfragmentAck\"\x9a\x01\n" +
 	"\bFragment\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
 	"\bis_first\x18\x03 \x01(\bR\aisFirst\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"C\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12*\n" +
+	"\x11is_snapshot_chunk\x18\x05 \x01(\bR\x0fisSnapshotChunk\"C\n" +
 	"\fStoreAddress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"e\n" +

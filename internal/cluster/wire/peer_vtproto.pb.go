@@ -116,6 +116,7 @@ func (m *Fragment) CloneVT() *Fragment {
 	r.Sequence = m.Sequence
 	r.IsFirst = m.IsFirst
 	r.IsLast = m.IsLast
+	r.IsSnapshotChunk = m.IsSnapshotChunk
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -712,6 +713,16 @@ func (m *Fragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSnapshotChunk {
+		i--
+		if m.IsSnapshotChunk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsLast {
 		i--
@@ -1522,6 +1533,9 @@ func (m *Fragment) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLast {
+		n += 2
+	}
+	if m.IsSnapshotChunk {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2702,6 +2716,26 @@ func (m *Fragment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSnapshotChunk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSnapshotChunk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

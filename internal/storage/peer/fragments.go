@@ -12,11 +12,16 @@ import (
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
-// A link delivers in order, so heartbeats and the messages of other regions would wait behind large appends. Those travel as
+// A link delivers in order, so heartbeats and the messages of other regions would wait behind large appends and snapshots. Those travel as
 // fragments instead, and only as many bytes are unacknowledged as the link carries in maxQueueDelay.
 const (
 	// DefaultFragmentBytes is the size of a fragment, and the size from which an append is fragmented.
 	DefaultFragmentBytes = 64 << 10
+	// A snapshot fills its link for long, during which even the longest round trips must stay below minLag. So it has smaller
+	// fragments, a lower maxQueueDelay, and a window of at most maxChunkWindowGrowth times what has been in flight.
+	maxChunkWindowGrowth = 2
+	chunkFragmentDivisor = 4
+	maxChunkQueueDelay   = maxQueueDelay / 2
 	// maxQueueDelay is below minLag, so a busy link does not make its store count as lagging.
 	maxQueueDelay  = 40 * time.Millisecond
 	minWindowCount = 2 // of fragments
@@ -35,6 +40,8 @@ type outgoingStream struct {
 	// byRegionID has the same appends. Later appends of those regions must follow them, however small they are.
 	byRegionID      map[uint64][]*queuedAppend
 	queuedByteCount int
+	// queuedChunks has the snapshot chunks among appends.
+	queuedChunks map[*wire.SnapshotChunk]bool
 
 	inFlight          fifo.Queue[sentFragment]
 	inFlightByteCount int
@@ -45,9 +52,10 @@ type outgoingStream struct {
 }
 
 type queuedAppend struct {
-	*wire.RaftMessage
-	encoded   []byte
-	sentCount int // of its bytes
+	*wire.RaftMessage // nil if chunk is not
+	chunk             *wire.SnapshotChunk
+	encoded           []byte
+	sentCount         int // of its bytes
 }
 
 type sentFragment struct {
@@ -56,6 +64,7 @@ type sentFragment struct {
 	// windowByteCount is what was in flight with it, and so had arrived by its acknowledgement.
 	windowByteCount int
 	sendTime        time.Duration
+	isSnapshotChunk bool
 }
 
 // incomingStream assembles the append whose fragments are arriving.
@@ -86,14 +95,30 @@ func (s *outgoingStream) addAppend(message *wire.RaftMessage, encoded []byte) {
 	s.queuedByteCount += len(encoded)
 }
 
+// addChunk drops a repetition of a chunk that is still waiting.
+func (s *outgoingStream) addChunk(chunk *wire.SnapshotChunk, encoded []byte) {
+	if s.queuedByteCount+len(encoded) > maxStreamBytes || s.queuedChunks[chunk] {
+		return
+	}
+	if s.queuedChunks == nil {
+		s.queuedChunks = map[*wire.SnapshotChunk]bool{}
+	}
+	s.appends.Push(&queuedAppend{chunk: chunk, encoded: encoded})
+	s.queuedChunks[chunk], s.queuedByteCount = true, s.queuedByteCount+len(encoded)
+}
+
 func (s *outgoingStream) takeFragment(maxBytes int) *wire.Fragment {
 	first := s.appends.GetFirst()
 	fragment := &wire.Fragment{Data: first.encoded[first.sentCount:min(first.sentCount+maxBytes, len(first.encoded))], IsFirst: first.sentCount == 0}
 	first.sentCount += len(fragment.Data)
-	fragment.IsLast = first.sentCount == len(first.encoded)
+	fragment.IsLast, fragment.IsSnapshotChunk = first.sentCount == len(first.encoded), first.chunk != nil
 	if fragment.IsLast {
 		s.appends.Pop()
 		s.queuedByteCount -= len(first.encoded)
+		if fragment.IsSnapshotChunk {
+			delete(s.queuedChunks, first.chunk)
+			return fragment
+		}
 		s.byRegionID[first.RegionId] = slices.Delete(s.byRegionID[first.RegionId], 0, 1)
 		if len(s.byRegionID[first.RegionId]) == 0 {
 			delete(s.byRegionID, first.RegionId)
@@ -112,16 +137,23 @@ func (t *Table) sendFragments(p *Peer) {
 	if s.inFlightByteCount == 0 || now-s.progressTime > fragmentTimeout {
 		s.inFlight, s.inFlightByteCount, s.progressTime = fifo.Queue[sentFragment]{}, 0, now
 	}
-	windowBytes := max(minWindowCount*t.config.FragmentBytes, int(s.getWindow(now)))
-	for s.appends.GetLength() > 0 && s.inFlightByteCount+t.config.FragmentBytes <= windowBytes {
+	for s.appends.GetLength() > 0 {
+		fragmentBytes, windowBytes := t.config.FragmentBytes, int(s.getWindow(now))
+		if s.appends.GetFirst().chunk != nil {
+			fragmentBytes = max(1, fragmentBytes/chunkFragmentDivisor)
+			windowBytes += fragmentBytes - 1 // on a long path, the window grows by less than a fragment in a round trip
+		}
+		if s.inFlightByteCount+fragmentBytes > max(minWindowCount*fragmentBytes, windowBytes) {
+			return
+		}
 		if count := len(p.outbox); count > 0 && len(p.outbox[count-1].RaftMessages) > 0 {
 			p.outboxByteCount = maxBatchBytes // the recipient handles the fragments of a batch first
 		}
-		fragment := s.takeFragment(t.config.FragmentBytes)
+		fragment := s.takeFragment(fragmentBytes)
 		p.lastFragmentSequence++
 		fragment.Sequence = p.lastFragmentSequence
 		s.inFlightByteCount += len(fragment.Data)
-		s.inFlight.Push(sentFragment{fragment.Sequence, len(fragment.Data), s.inFlightByteCount, now})
+		s.inFlight.Push(sentFragment{fragment.Sequence, len(fragment.Data), s.inFlightByteCount, now, fragment.IsSnapshotChunk})
 		batch := t.getOutbox(p, len(fragment.Data))
 		batch.Fragments = append(batch.Fragments, fragment)
 	}
@@ -131,14 +163,19 @@ func (t *Table) sendFragments(p *Peer) {
 func (s *outgoingStream) receiveFragmentAck(sequence uint64, now, baseRoundTrip time.Duration) {
 	for s.inFlight.GetLength() > 0 && s.inFlight.GetFirst().sequence <= sequence {
 		sent := s.inFlight.Pop()
-		sampleBytes := float64(sent.windowByteCount) * float64(baseRoundTrip+maxQueueDelay) / float64(max(now-sent.sendTime, time.Microsecond))
+		roundTrip := float64(max(now-sent.sendTime, time.Microsecond))
+		growth := float64(baseRoundTrip+maxQueueDelay) / roundTrip
+		if sent.isSnapshotChunk { // the link is idle before each chunk, and a shaper then passes a burst
+			growth = min(float64(baseRoundTrip+maxChunkQueueDelay)/roundTrip, maxChunkWindowGrowth)
+		}
+		sampleBytes := float64(sent.windowByteCount) * growth
 		s.windowBytes, s.windowTime = min(maxWindowBytes, max(s.getWindow(now), sampleBytes)), now
 		s.inFlightByteCount, s.progressTime = s.inFlightByteCount-sent.byteCount, now
 	}
 }
 
-// addFragment returns the append that fragment completes, or nil. An append that lacks a fragment is lost.
-func (s *incomingStream) addFragment(fragment *wire.Fragment) *wire.RaftMessage {
+// addFragment returns the encoded message that fragment completes, or nil. A message that lacks a fragment is lost.
+func (s *incomingStream) addFragment(fragment *wire.Fragment) []byte {
 	switch {
 	case fragment.Sequence <= s.lastSequence:
 		return nil
@@ -153,20 +190,25 @@ func (s *incomingStream) addFragment(fragment *wire.Fragment) *wire.RaftMessage 
 	if !fragment.IsLast || s.encoded == nil {
 		return nil
 	}
-	message, encoded := &wire.RaftMessage{}, s.encoded
+	encoded := s.encoded
 	s.encoded = nil
-	if message.UnmarshalVT(encoded) != nil {
-		return nil
-	}
-	return message
+	return encoded
 }
 
-// receiveFragments adds the appends that a valid batch completes to its Raft messages, and continues the stream to its sender.
+// receiveFragments adds the appends and snapshot chunks that a valid batch completes to it, and continues the stream to its sender.
 func (t *Table) receiveFragments(p *Peer, batch *wire.PeerBatch, now time.Duration) {
 	var completed []*wire.RaftMessage
 	for _, fragment := range batch.Fragments {
-		if message := p.incoming.addFragment(fragment); message != nil {
-			completed = append(completed, message)
+		switch encoded := p.incoming.addFragment(fragment); {
+		case encoded == nil:
+		case fragment.IsSnapshotChunk:
+			if chunk := new(wire.SnapshotChunk); chunk.UnmarshalVT(encoded) == nil {
+				batch.SnapshotChunks = append(batch.SnapshotChunks, chunk)
+			}
+		default:
+			if message := new(wire.RaftMessage); message.UnmarshalVT(encoded) == nil {
+				completed = append(completed, message)
+			}
 		}
 	}
 	if len(batch.Fragments) > 0 {

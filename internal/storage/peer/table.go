@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/clusterversion"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
 )
@@ -332,12 +333,22 @@ func (t *Table) QueueRaftMessage(p *Peer, message *wire.RaftMessage) {
 	}
 }
 
-// QueueSnapshotChunk adds a chunk to the next Flush.
+// QueueSnapshotChunk adds a chunk to the next Flush, or to the stream of fragments. A repetition must pass the same pointer.
 func (t *Table) QueueSnapshotChunk(p *Peer, chunk *wire.SnapshotChunk) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	batch := t.getOutbox(p, len(chunk.Pairs))
-	batch.SnapshotChunks = append(batch.SnapshotChunks, chunk)
+	if len(chunk.Pairs) < t.config.FragmentBytes || t.info.GetClusterVersion() < clusterversion.SearchTerms {
+		batch := t.getOutbox(p, len(chunk.Pairs))
+		batch.SnapshotChunks = append(batch.SnapshotChunks, chunk)
+		return
+	}
+	t.mutex.Unlock()
+	encoded, err := chunk.MarshalVT()
+	t.mutex.Lock()
+	if err == nil {
+		p.outgoing.addChunk(chunk, encoded)
+		t.sendFragments(p)
+	}
 }
 
 // QueueSnapshotAck adds an acknowledgement to the next Flush.
