@@ -38,3 +38,8 @@
 - **Fix.** Whatever waits for a timer, that timer is pending when the action returns, so this is logged. The timer of `AbortSignal.timeout` is exempt, since an app cannot clear it.
 - **Cost.** The timeout of a race that is never cleared is logged too. So each function has this warning at most once a minute on a server.
 - **Test.** `TestDroppedTimerIsLoggedOnceForRepeatedRuns`.
+
+## Quadratic time
+
+An independent test started 1,000 calls with an unawaited `then` callback, which took 3.4 s; 2,000 took 12 s. The search for pending work ran at each event, and ended early only at an async function.
+It now remembers the newest operation that a callback follows, and is skipped while that holds (`TestPendingWorkNeedsNoSearchWhileTheNewestOperationLasts`). If no callback follows the newest operation, each event still searches.

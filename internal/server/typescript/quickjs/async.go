@@ -48,11 +48,12 @@ type asyncState struct {
 	trackedPromises []trackedPromise // in the order of their tracking; some may be settled
 	// trackPromise removes the unneeded trackedPromises at this length, or when the arena exceeds this size.
 	releaseCount, releaseHeapBytes int
+	followed                       followedOperation
 }
 
 func (s *asyncState) reset() {
 	s.continuations, s.jobs, s.nextJobIndex, s.trackedPromises = s.continuations[:0], s.jobs[:0], 0, s.trackedPromises[:0]
-	s.releaseCount, s.releaseHeapBytes = 0, 0
+	s.releaseCount, s.releaseHeapBytes, s.followed = 0, 0, followedOperation{}
 }
 
 func (vm *VM) installContinuations() {

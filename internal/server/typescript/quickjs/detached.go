@@ -115,6 +115,9 @@ func (t trackedPromise) isAfterLostRace(followsLoser map[Value]bool) bool {
 
 // GetPendingWork returns the largest class among the app's code that the current run has still to execute.
 func (vm *VM) GetPendingWork() PendingWork {
+	if vm.hasKnownCallback() {
+		return BackgroundWork
+	}
 	isLoser := map[Value]bool{}
 	followsLoser := map[Value]bool{} // as in work().then(resolve, reject).finally(cleanUp)
 	isCallback := map[Value]bool{}
@@ -138,9 +141,33 @@ func (vm *VM) GetPendingWork() PendingWork {
 	}
 	vm.releaseSettledPromises(count)
 	if largest == IdleWork && slices.ContainsFunc(findReachable(operations, vm.listDependents), func(promise Value) bool { return isCallback[promise] }) {
+		vm.rememberCallback(operations[len(operations)-1], isCallback) // the newest operation tends to end last
 		return BackgroundWork
 	}
 	return largest
+}
+
+// followedOperation is the promise of an operation of the runtime, and that of a callback which follows it. It has a reference to both.
+type followedOperation struct{ operation, callback Value }
+
+// rememberCallback spares later calls of GetPendingWork their search, if one of isCallback follows operation.
+func (vm *VM) rememberCallback(operation Value, isCallback map[Value]bool) {
+	for _, promise := range findReachable([]Value{operation}, vm.listDependents) {
+		if isCallback[promise] {
+			previous := vm.followed
+			vm.followed = followedOperation{operation.retain(), promise.retain()}
+			vm.Release(previous.operation)
+			vm.Release(previous.callback)
+			return
+		}
+	}
+}
+
+// hasKnownCallback reports whether the remembered callback still follows its operation, with no lost race on the way or behind it.
+func (vm *VM) hasKnownCallback() bool {
+	operation := vm.followed.operation
+	return operation.IsPending() && !vm.leadsToLostRace(operation, map[Value]bool{}) &&
+		slices.Contains(findReachable([]Value{operation}, vm.listDependents), vm.followed.callback)
 }
 
 // leadsToLostRace reports whether a pending promise has lost a race, or one that waits for it has. isLoser has earlier results.

@@ -59,3 +59,24 @@ func TestPendingWorkOutlastsTheReleaseOfOtherPromises(t *testing.T) {
 		vm.Close()
 	}
 }
+
+// An action asks at each event, so a search of all promises would take quadratic time.
+func TestPendingWorkNeedsNoSearchWhileTheNewestOperationLasts(t *testing.T) {
+	vm, function := loadFunction(t, testLimits, `export default (call) => {
+		for (let count = 0; count < 2000; count++) Promise.race([call().then(() => {}), globalThis.winner ??= new Promise((resolve) => (globalThis.win = resolve))]);
+		return win;
+	}`)
+	defer vm.Close()
+	require.NoError(t, vm.Run(func() error {
+		vm.TrackPendingWork()
+		vm.OmitDebugInformation() // which makes call a part of the runtime
+		call := compileInRun(t, vm, `const pending = new Promise(() => {}); export default async () => { await pending; }`)
+		win, err := vm.Call(function, call)
+		require.NoError(t, err)
+		require.Less(t, testing.AllocsPerRun(10, func() { require.Equal(t, BackgroundWork, vm.GetPendingWork()) }), 200.0)
+		_, err = vm.Call(win)
+		require.NoError(t, vm.RunJobs())
+		require.Equal(t, NoWork, vm.GetPendingWork(), "all callbacks have lost their races")
+		return err
+	}))
+}
