@@ -26,6 +26,7 @@
 - **Fix:** A request gets `limit_exceeded` if it is oversized again 10 s or more after its first oversized run on that server. The oversized queries of one function share one backoff, also after a plain `overloaded`,
   until one of them has a result. A query whose read set has changed, or that has a new subscriber or a deploy, does not wait for the others.
 - **Result:** On two cores, the mutation failed and the next one committed. Beside twenty subscriptions, a query with a heap of 8 MiB was refused in 9 of 55 calls in the first 20 s, and in 0 of 278 in the next 60 s. Before, it was 9 of 17 and then 9 of 19.
-- **Cost:** A mutation with a heap above 64 MiB fails if other work keeps the process full for 10 s. A query without an earlier result, whose rows are repaired while N others of its function stay oversized, takes about N times 10 s to recover.
+- **Correction,** after an independent test: A failed first run had no read set, and the same query could get every turn, so a repaired subscription kept its error. The reads of a failed run are now added to the index, and the oldest failure runs next.
+- **Cost:** A mutation with a heap above 64 MiB fails if other work keeps the process full for 10 s. A query that only needs free memory, while N others of its function stay oversized, waits up to N times 20 s for its turn.
   A single call of a query still gets `overloaded` each time, and its caller decides when to stop.
-- **Tests:** `TestOnlyARequestThatStaysOversizedGetsAFinalError`, `TestOversizedQueriesOfOneFunctionShareABackoff` and `TestRepairedQueryDoesNotWaitForOtherOversizedQueries`.
+- **Tests:** `TestOnlyARequestThatStaysOversizedGetsAFinalError`, `TestOversizedQueriesOfOneFunctionShareABackoff`, `TestOversizedQueriesTakeTurns` and `TestRepairedQueryDoesNotWaitForOtherOversizedQueries`.

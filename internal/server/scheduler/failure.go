@@ -92,19 +92,19 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string) {
 	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
 		delay = storageRetryDelay
 	}
-	s.scheduleRetry(q, r.stamp, delay, sharesBackoff)
+	s.scheduleRetry(q, r.stamp, s.host.Now(), delay, sharesBackoff)
 }
 
 // scheduleRetry restarts a query that has failed at a stamp. It requires q.mutex.
-func (s *Scheduler) scheduleRetry(q *query, failedAt kv.Stamp, delay time.Duration, sharesBackoff bool) {
+func (s *Scheduler) scheduleRetry(q *query, failedAt kv.Stamp, failureTime, delay time.Duration, sharesBackoff bool) {
 	q.retryTimer = s.host.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		newest := s.store.GetNewestStamp()
 		// A commit may have repaired the query. A removal, a new member or a deploy may have come too late to stop this timer.
 		isUnchanged := !q.isRemoved.Load() && max(q.cell.changedAt.Load(), q.minBackoffTimestamp) <= failedAt.Timestamp && newest.CatalogVersion == failedAt.CatalogVersion
-		if sharesBackoff && isUnchanged && !q.profile.oversized.admitRetry(s.host.Now(), delay) {
-			s.scheduleRetry(q, failedAt, q.countFailure(), true)
+		if sharesBackoff && isUnchanged && !q.profile.oversized.admitRetry(failureTime, s.host.Now(), delay) {
+			s.scheduleRetry(q, failedAt, failureTime, q.countFailure(), true)
 			return
 		}
 		q.target = chooseNewer(q.target, newest)

@@ -75,27 +75,59 @@ func TestOversizedQueriesOfOneFunctionShareABackoff(t *testing.T) {
 }
 
 func TestRepairedQueryDoesNotWaitForOtherOversizedQueries(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		refusal := function.NewError(errorcode.Overloaded, "no memory is free")
-		refusal.BackgroundFailure = function.NewLimitError("the heap is too large")
-		f.program["large"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			value, err := call.Snapshot.Get(bytes.Trim(call.Arguments, `"`))
-			if string(value) == "large" {
-				return function.Outcome{}, refusal
+	for _, hasResult := range []bool{true, false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			refusal := function.NewError(errorcode.Overloaded, "no memory is free")
+			refusal.BackgroundFailure = function.NewLimitError("the heap is too large")
+			f.program["large"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				value, err := call.Snapshot.Get(bytes.Trim(call.Arguments, `"`))
+				if string(value) == "large" {
+					return function.Outcome{}, refusal
+				}
+				return function.Outcome{Value: value}, err
+			}}
+			var subscribers []*recorder
+			for index := range 20 {
+				if !hasResult {
+					f.write(strconv.Itoa(index), "large")
+				}
+				subscribers = append(subscribers, f.subscribe(newRequest("large", strconv.Itoa(index))))
+				if hasResult {
+					f.write(strconv.Itoa(index), "large")
+				}
 			}
-			return function.Outcome{Value: value}, err
-		}}
-		var subscribers []*recorder
-		for index := range 20 {
-			subscribers = append(subscribers, f.subscribe(newRequest("large", strconv.Itoa(index))))
-			f.write(strconv.Itoa(index), "large")
+			for _, index := range []int{3, 11, 19} {
+				sleepFor(5 * maxFailureDelay)
+				require.Contains(t, subscribers[index].getEvents(), "limit_exceeded")
+				f.write(strconv.Itoa(index), "small")
+				sleepFor(maxFailureDelay + time.Second)
+				require.Contains(t, subscribers[index].getEvents(), "small")
+				f.write(strconv.Itoa(index), "last")
+				sleepFor(time.Second)
+				require.Contains(t, subscribers[index].getEvents(), "last")
+			}
+		})
+	}
+}
+
+func TestOversizedQueriesTakeTurns(t *testing.T) {
+	const queryCount = 10
+	var backoff oversizedBackoff
+	var failureTimes [queryCount]time.Duration
+	var runCounts [queryCount]int
+	backoff.recordOversizedRun()
+	for period := range 3 * 2 * queryCount {
+		for index := range queryCount {
+			now := time.Duration(period+1)*maxFailureDelay + time.Duration(index)*time.Millisecond
+			if isRemoved := index == 5 && period > 4; !isRemoved && backoff.admitRetry(failureTimes[index], now, maxFailureDelay) {
+				failureTimes[index] = now
+				runCounts[index]++
+			}
 		}
-		for index := range 3 {
-			sleepFor(5 * maxFailureDelay)
-			require.Contains(t, subscribers[index].getEvents(), "limit_exceeded")
-			f.write(strconv.Itoa(index), "small")
-			sleepFor(maxFailureDelay + time.Second)
-			require.Contains(t, subscribers[index].getEvents(), "small")
+	}
+	for index, runCount := range runCounts {
+		if index != 5 {
+			require.GreaterOrEqual(t, runCount, 3, "query %d", index)
 		}
-	})
+	}
 }

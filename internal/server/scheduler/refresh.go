@@ -149,6 +149,9 @@ func (s *Scheduler) runQuery(r *refresh, w *worker, callee function.Function, ar
 		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
 		s.abortRun(r, stalled.Span, outcome.ClaimsRead)
 	} else if err != nil {
+		if failure, ok := errors.AsType[*function.Error](err); ok && failure.Code == errorcode.Overloaded && (r.wasOversized || failure.BackgroundFailure != nil) {
+			s.registerFailedReads(r, w.snapshot.GetReadSet())
+		}
 		s.failRefresh(r, err, outcome.ClaimsRead)
 	} else if patched.text != nil && s.checkPatch(r, w, patched, &outcome) {
 		s.publishPatch(r, w, patched) // so that later checks cover the patched trace too
@@ -365,12 +368,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		q.cell.settledLabel.Store(label.Timestamp)
 	}
 	q.cell.clearKeys(label.Timestamp)
-	if missed.stamp.Timestamp != 0 {
-		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
-		q.cell.markKeys(patch.AllKeys)
-		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
-		s.scheduleChange(q, missed, batch.Update)
-	}
+	s.scheduleMissedChange(q, label, missed)
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
 		q.target = chooseNewer(q.target, *deployed)
 	}
@@ -382,5 +380,15 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	}
 	if q.throttle != nil {
 		s.armThrottle(q)
+	}
+}
+
+// scheduleMissedChange records a commit above label that q was not registered for, if there is one. It requires q.mutex.
+func (s *Scheduler) scheduleMissedChange(q *query, label kv.Stamp, missed change) {
+	if missed.stamp.Timestamp != 0 {
+		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
+		q.cell.markKeys(patch.AllKeys)
+		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
+		s.scheduleChange(q, missed, batch.Update)
 	}
 }

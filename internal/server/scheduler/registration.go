@@ -76,7 +76,7 @@ func (s *Scheduler) registerReadSet(pending *registration) {
 	r.combinerCount--
 }
 
-func (s *Scheduler) registerBatch(batch []*registration) {
+func (s *Scheduler) replaceIntervals(batch []*registration) {
 	s.registrar.indexMutex.Lock()
 	s.mutex.Lock()
 	for _, pending := range batch {
@@ -89,6 +89,10 @@ func (s *Scheduler) registerBatch(batch []*registration) {
 	}
 	s.mutex.Unlock()
 	s.registrar.indexMutex.Unlock()
+}
+
+func (s *Scheduler) registerBatch(batch []*registration) {
+	s.replaceIntervals(batch)
 	var missed change
 	for index, pending := range batch {
 		// The other spans were registered all along, so none of their commits was missed. The queries of a herd add the same spans.

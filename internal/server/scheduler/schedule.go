@@ -53,10 +53,11 @@ type schedule struct {
 
 // attempt is what a schedule asks of one refresh.
 type attempt struct {
-	stamp      kv.Stamp
-	class      batch.Class
-	wasAborted bool
-	isProbe    bool // the run starts even if the frontiers of the read set have not reached stamp
+	stamp        kv.Stamp
+	class        batch.Class
+	wasAborted   bool
+	wasOversized bool
+	isProbe      bool // the run starts even if the frontiers of the read set have not reached stamp
 }
 
 // raiseTarget makes the label reach stamp. It reports whether the query needs a queue entry in m.class. Of two entries,
@@ -89,7 +90,7 @@ func (m *schedule) restart() { m.state, m.pinned = queued, m.target }
 
 // begin requires the state queued.
 func (m *schedule) begin() attempt {
-	started := attempt{stamp: m.pinned, class: m.class, wasAborted: m.wasAborted, isProbe: m.isProbing}
+	started := attempt{stamp: m.pinned, class: m.class, wasAborted: m.wasAborted, wasOversized: m.wasOversized, isProbe: m.isProbing}
 	m.state, m.isProbing, m.isServed = running, false, true
 	return started
 }
