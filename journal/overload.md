@@ -177,5 +177,5 @@ which must not let one slow server throttle the cluster.
 | Reconnects in those nine runs | 3 | 2 |
 | `busy-reset-sockets` (0f0dd521): time to normal; slowest answer, s | **Over 30** twice, 11; 37, 76, 13 | **Over 30** twice, 9; 43, 63, 11 |
 
-**Go's goodput was lower in five of six pairs, by 2 to 18%, and so was its lowest second in all six.** The drains that [measure the base](admission-base.md) are the first suspect; no run separates them from the other changes.
+**Go's goodput was lower in five of six pairs, by 2 to 18%, and so was its lowest second in all six.** The drains that [measure the base](admission-base.md) were the first suspect, but [at equal load](bugs/suspected-loss-of-overload-goodput.md) the fall did not repeat.
 Twelve earlier runs of `overload --factors 2,5` reached my timeout of 215 s before their reports, with both builds.

@@ -209,3 +209,8 @@ These fixes were then reverted one at a time.
 The scenario failed 5 of 1,200 seeds, since its own limit of 8 KiB/s makes a snapshot outlast the 30 s in which a split and the disks must finish. Those two waits now follow the rule of the others.
 A model that did not write the change found it as strict: a wait continues only while snapshots at that rate fill nine tenths of it, and have sent no more than one copy of each region for each follower.
 A stalled or repeated transfer thus still fails. The time now adds up over senders, which is looser, and so do the bytes, which is stricter.
+
+## The large commit on a slow link
+
+`TestLargeCommitOnSlowLinksSucceedsOnItsRetry` replaced an expected failure, and the fix does not pass under the old test's link. That link delayed whole packets, so the recipient saw silence where TCP shows arriving bytes, and took the link for down.
+A model that did not write the change found the new link the more faithful one. Size and rate are equal, one failed attempt is allowed instead of two, two commits must then succeed instead of one, and two cases with two regions are new.
