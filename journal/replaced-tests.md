@@ -214,3 +214,13 @@ A stalled or repeated transfer thus still fails. The time now adds up over sende
 
 `TestLargeCommitOnSlowLinksSucceedsOnItsRetry` replaced an expected failure, and the fix does not pass under the old test's link. That link delayed whole packets, so the recipient saw silence where TCP shows arriving bytes, and took the link for down.
 A model that did not write the change found the new link the more faithful one. Size and rate are equal, one failed attempt is allowed instead of two, two commits must then succeed instead of one, and two cases with two regions are new.
+
+## Filters, dropped timers and the oversized heap
+
+A model that wrote neither d7225d9b nor 9623f1b5 compared their tests with the predecessors.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKnownIssueValidFilterThatEqualsAMistakeIsRefused` | 15 cases became assertions with the same results, and its two controls with other arguments were removed | Was weaker: nothing ran those two filters, or showed that a refusal depends on the data. **Restored:** both are ordinary cases, and two of the remaining refusals have a control |
+| `TestOversizedHeapWaitsOnlyWhileAnotherLargeHeapExists` | It replaces an expected failure | Stricter: the same heap must end within 10 ms instead of 250, on virtual time. The error may now be wrapped. Three cases fail if the wait is always taken, and two if other heaps are ignored |
+| `TestDroppedTimerIsLoggedOnceForRepeatedRuns` | New | Its four cases with a warning fail without that warning, and also without its rate limit |

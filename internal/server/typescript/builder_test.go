@@ -178,6 +178,7 @@ func TestExpressionWithOneMeaningIsAccepted(t *testing.T) {
 func TestDefaultThatIsConstantOrOnlyTestedIsAccepted(t *testing.T) {
 	checkSelections(t, [][2]string{
 		{`filter((q) => (value && isNorth(q)) || q.eq(1, 1))`, `"ab"`},
+		{`filter((q) => (no && isNorth(q)) || q.eq(1, 1))`, `"abc"`},
 		{`filter((q) => (yes && isNorth(q)) || q.eq(true, true))`, `"ab"`},
 		{`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`, `"ab"`},
 		{`filter((q) => { const all = q.and(); return (yes && isNorth(q)) || all })`, `"ab"`},
@@ -230,6 +231,7 @@ func TestConstantThatEqualsTheNameOfAFieldIsAccepted(t *testing.T) {
 		{`filter((q) => q.neq(name, "selected"))`, `"abc"`},
 		{`filter((q) => q.neq(["depot"][0], "selected"))`, `"abc"`},
 		{`filter((q) => q.eq(name, "admin"))`, `""`},
+		{`filter((q) => q.eq(value, "admin"))`, `""`},
 		{`filter((q) => q.eq(name, "depot")).filter((q) => isNorth(q))`, `"ab"`},
 		{`filter((q) => (no ? isNorth(q) : q.eq(name, name)))`, `"abc"`},
 	})
@@ -264,6 +266,7 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 
 // Each resembles a mistake that the tests above refuse.
 func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
+	require.Equal(t, []string{`""`, `"ac"`}, selectRows(t, `filter((q) => q.eq(value, "south"))`, `filter((q) => (no && isNorth(q)) || isCheap(q))`), "other arguments")
 	expectedResults := map[string]string{
 		`filter((q) => { let condition = false; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:     `"ab"`,
 		`filter((q) => { let condition = null; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:      `"ab"`,
