@@ -69,7 +69,7 @@ A profile of the fault with 12 servers had 8 to 17% idle time, and no single lar
 The slowest client had a hello 0.39 s after its ping, and left 1.1 s later. Its estimate of the round trip was 67 ms, and each millisecond above 50 adds 50 to the wait.
 That is probably also the 3.15 s above. The earlier dials may add to the load; three pairs do not settle it, and 500 ms cannot pass a silent zone in time.
 
-This is open: `TestKnownIssueBusyNextServerDelaysAFailover`. No fix was built. A client needs the same measurement to stay on a path that has just become slow (slow-paths.md).
+This was open until [server leases](server-leases.md): `TestBusyNextServerDoesNotDelayAFailover`. A client needs the same measurement to stay on a path that has just become slow (slow-paths.md).
 
 ## Scale 0.02, after the fixes
 

@@ -67,4 +67,4 @@ The resets of those clients' old sockets also counted as departures from a slow 
 ## A common overload
 
 The leases now show a backlog of new work, and a late server sheds nothing while most others have one. They show it up to 2 s late, so the moves at the start of an overload remain: `TestKnownIssueStartOfAnOverloadMovesClients`.
-Waiting for newer leases would delay the clients of every slow server by as long.
+Waiting for newer leases would delay the clients of every slow server by as long, so no fix was attempted.

@@ -12,3 +12,5 @@ Test: `TestAssignmentBeforeConstThrowsAReferenceError`. See also the [comparison
 
 Inside `with` the parser emits `scope_make_ref` (`TestKnownIssueAssignmentBeforeConstThrowsATypeError`). A read before that instruction was built, and gave the right error.
 It was dropped because it breaks valid code: if the object has an accessor of that name, the assignment also calls its getter.
+
+**Since removed.** Now [all code is strict and `eval` throws](../unsupported-javascript.md), so the open cases cannot be written, and their tests are gone.

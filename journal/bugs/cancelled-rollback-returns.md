@@ -16,3 +16,5 @@ A write before the activation would [order a rollback that was never accepted](r
 An attempt refused a rollback if the record has no start and a later rollback has started, accepted or not. That fixed this case, but also refused the earlier rollback when the later one had been stopped
 before its proposal, and so must replace no version. Once 9c81c87 has rewritten the record and deleted its predecessors, the two histories differ only in their timestamps. The change was dropped.
 `TestKnownIssueOldServerDropsTheStartOfAnInterruptedRollback` shows it. It was not run with separate processes.
+
+**Since fixed.** [Only a deploy changes the Go version](../go-deploys.md), so a start activates nothing. The order of starts and the tests of that order are gone.

@@ -8,7 +8,7 @@
   three were killed, a new server answered its first query after 0.3 s; with 7038974d it answered none.
 - **Rejected.** Keeping records of 4 MiB and bundles of 24 MiB in the system region is a new stored format, and would put large Raft entries in front of every timestamp. Servers have no durable state, and do not reach each other.
 - **Cost.** One message to each node, and one answer from each replica, for a record and for each MiB of a bundle. Each first waits 50 ms for a leader.
-- **Remaining.** Some reachable replica must have applied the deploy. One that has lost power within 10 s of it may have lost its commit index.
+- **Remaining.** Some reachable replica must have applied the deploy. One that has lost power within 10 s of it may have lost its commit index. No fix of this was attempted: it needs a copy of the catalog outside its region, as rejected above.
 - **Simulation.** Two writers propose different values for each record, in transactions of two regions, while three clients read and old records are deleted. 200 seeds each of `catalog-under-overlapping`, `catalog-under-changes`
   and `catalog-without-majority` passed. They catch a store that reports a record as absent on the second seed, and one that answers from a prepare on the 74th.
 - **Test.** `TestImmutableKeyIsReadFromTheLastReplicaOfItsRegion` and `TestStartingServerNeedsNoMajorityOfTheCatalogsRegion`. `TestKnownIssueStartingServerNeedsAReplicaOfTheCatalog` is expected to fail.

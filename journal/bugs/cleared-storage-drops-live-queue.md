@@ -12,3 +12,4 @@
   period for the initial id only moves that age, and takes as much from the 24 hours of retries.
   A lock made of IndexedDB is cleared with the records: see other-tab-overtakes-unstored-mutation.md.
 - **Test:** claims.test.ts, "after the storage is cleared", "a restored mutation whose record is gone", and the two known issues.
+- **Since replaced:** [A stored queue has a named user and a real lock](../named-user-and-locked-queue.md). A page without Web Locks stores no new mutations, and the claims and those tests are gone.

@@ -48,3 +48,5 @@ although `eval` in a default value names it. The information is lost before the 
 |---|---|
 | `KeepNames`, `MinifyIdentifiers`, the targets ES2021 and ESNext, the JavaScript loader, no bundling | Both constructs still throw with each |
 | Building again with `eval("Item")` at the position of the warning `class-name-will-throw` | Right for a class in a function. If an imported module has a top-level class of the same name, the closure returns that class, which is worse than an error |
+
+**Since refused.** `eval` [throws](../unsupported-javascript.md), and the warning `class-name-will-throw` fails the build. That test is gone.

@@ -1,4 +1,4 @@
-# Listeners that defer their work start the next stale state (open)
+# Listeners that defer their work start the next stale state
 
 - **Found by:** an independent test of the fix in recovery-callbacks-loop-stale.md.
 - **Symptom:** In Node.js, 1,000 listeners each queued a microtask of 2.5 ms, with one write a second. From 15 to 25 s after one stall there were 4,002 calls instead of 10, of which 2,002 were stale, and pushes were 3.4 s old.
@@ -11,3 +11,4 @@
   recovered in 18.3 s instead of 1.6 s. With a throttled CPU, 1,000 rows of one query showed old and new values together for seconds, without a stale mark. That is worse, and needs only plain use.
 - **Tests:** silence.test.ts, the four expected failures that end in "start another stale state". The reverted attempt fixed all but "a few listeners".
   An independent check of those three found that `checkDelay` starts the second stale state, and that it does not with the attempt applied, or with a tenth of the work.
+- **Since fixed:** [Freshness is a lease](../freshness-lease.md), which replaced the mechanisms and tests above.

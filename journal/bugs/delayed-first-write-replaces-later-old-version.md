@@ -8,3 +8,4 @@
 - **Second attempt.** A server ordered each such version after its own start if the first record that it read lacked that version. That refused version 2 in the test below.
   But a server that was delayed before its first stamp, as in the symptom, reads version 3 in its first record, and still replaced it. The change was dropped.
 - **Open.** `TestKnownIssueDelayedFirstWriteReplacesALaterOldVersion` shows it.
+- **Since fixed:** [Only a deploy changes the Go version](../go-deploys.md), so a start activates nothing. The order of starts and the tests of that order are gone.

@@ -18,3 +18,5 @@ While both are unfinished, nothing says which file was copied, and it resumes th
 
 **Open.** Files choose their runs in the order of the command. A copy that is listed first takes the run and the keys of its original, which then generates the same keys.
 The check refuses both, so nothing is lost: `TestKnownIssueCopyBeforeItsOriginalIsRefused`. A fix must choose the runs of all files before it checks the first; it was not built.
+
+**Since fixed.** `TestCopyBeforeItsOriginalLeavesItTheUnfinishedRun`.

@@ -27,3 +27,5 @@ Test: `TestScopesOfDeclarationsOutsideStrictMode`.
   that of the body, which then has index 1, and `js_create_function` links only scopes from index 2 to their parents.
 - Strict code that assigns to the name of an enclosing non-strict function expression gets no `TypeError`, also without `eval`
   (`TestKnownIssueAssignmentToAFunctionNameIsIgnored`). `add_func_var` uses the mode of the function, not that of the assignment. No fix was attempted.
+
+**Since removed.** Now [all code is strict and `eval` throws](../unsupported-javascript.md), so the open cases cannot be written, and their tests are gone.

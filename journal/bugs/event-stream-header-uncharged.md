@@ -11,3 +11,5 @@
 **Test.** `TestEventStreamIsChargedForItsHeader`.
 
 **Open.** A run's own memory is not charged (`TestKnownIssueMemoryOfARunIsNotCharged`), nor are the headers of other requests.
+
+**Since fixed.** Runs and large headers wait for their share of the [memory budget](../memory-budget.md).

@@ -14,5 +14,7 @@
 `retry`, which can exceed the bound of 2 s. A powered-off machine has the same effect: an independent test measured up to 2.9 s behind HAProxy.
 A longer `--heartbeat-interval` needs a longer timeout in the proxy.
 
+**Open.** That delay is a known issue, with an expected failure in `proxies.test.ts`. No fix was attempted. A plain `EventSource` has no timeout of its own.
+
 **Tests.** `TestEventStreamStartsWithAShortRetryDelay`, `TestUnavailableServerEndsStreamsWithLongLeases`, and in `proxies.test.ts`
 `ends only the silent event streams that have no lease` and `HAProxy offers no WebSockets over HTTP/2`.

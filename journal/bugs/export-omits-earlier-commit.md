@@ -24,3 +24,5 @@ This export is the only way to save the commits since the last backup, so losing
 Waiting for the outcome was the earlier behavior, and exported no table with such a lock.
 
 **Test.** `TestKnownIssueExportBesideALostRegionOmitsAnEarlierCommit`, in which a test store holds the lock.
+
+**Since refused.** Such an export [fails](../unverifiable-input.md): `TestExportBesideALostRegionFailsInsteadOfOmittingACommit`.

@@ -9,3 +9,4 @@
   offline-queue-deleted-after-restart.md.
 - **Cost:** None.
 - **Test:** storage.test.ts, "ends the last user's sign-in in a full storage" and "a sign-out that could not be stored is repeated".
+- **Since fixed:** [The app names the user](../named-user-and-locked-queue.md), and no last user is stored.

@@ -44,3 +44,5 @@ The parser records the end of a function only when it makes the copy.
 
 An independent test of the fix measured, in one or two runs each: immer over 20,000 Luxon objects is 32 to 40% slower, and the first `toString` in the `typescript` package takes 0.7 s and 100 MB.
 The texts of evaluated functions count toward a run's memory: 100 results of `new Function` with 250 KB each, nested 22 deep, now get `limit_exceeded`.
+
+**Since removed.** `eval` and `new Function` [throw](../unsupported-javascript.md), so the cases that need them, and that test, are gone.

@@ -22,3 +22,5 @@
 In the same runs, the first binary became current, with and without that fix. Its version is stored nowhere, so it equals a new build of 9c81c87, and only its own code decides.
 A record with a later format version would stop it, but also every running server of that release and every rollback to one. Each deploy through such a server cuts the list to its last 100 entries again.
 `TestKnownIssueVersionThatAnOldReleaseDroppedCountsAsNew` shows it.
+
+**Since fixed.** [Only a deploy changes the Go version](../go-deploys.md), so a start activates nothing. The order of starts and the tests of that order are gone.

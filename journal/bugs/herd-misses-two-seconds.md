@@ -49,3 +49,5 @@ One that all of them cannot re-run in 2 s is late under any schedule: `TestKnown
 
 A later profile of 16,667 Go re-runs on three cores showed no waste that a small change removes. The function had 32% of the server's CPU, the writes to sockets 19%, and registration, the only serial step, 6%.
 The check for [reflection](reflection-saw-origin-of-field.md) had 3%. Waits for mutexes were 0.7 s beside 8.9 s of CPU.
+
+**Later.** The [fair queue](../fair-queue.md) gives a herd all idle processors (`TestHerdTakesIdleProcessorsAtOnce`). The promise of half of them, and its tests, are gone; the second case stays open.

@@ -26,3 +26,5 @@ Test: `TestScopesOfDeclarationsOutsideStrictMode`.
 An independent test with generated programs found that `o. else`, at the end of the line before a function declaration, counts as the keyword. The trial source then does not parse,
 and neither labels nor branches are corrected. Skipping white space after any dot would miss a real `else` after a comment that ends with one.
 The fix stays, since this syntax is rarer than the one that it corrects. `TestKnownIssuePropertyNamedElseCausesASyntaxError` shows it.
+
+**Since removed.** Now [all code is strict and `eval` throws](../unsupported-javascript.md), so the open cases cannot be written, and their tests are gone.

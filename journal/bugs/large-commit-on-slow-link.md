@@ -19,4 +19,4 @@
 ## Open
 
 A link carries its messages in order, so small mutations wait behind the parts in flight, and behind the values that the feed brings back: 2.1 to 5.4 s in those runs. `TestKnownIssueLargeCommitOnSlowLinksDelaysOthers` shows the first.
-A window of bytes instead of parts would leave one row of 2 MiB, and the values. Only a second connection, or messages that overtake the fragments of others, would end it.
+A window of bytes instead of parts would leave one row of 2 MiB, and the values. Only a second connection, or messages that overtake the fragments of others, would end it. Neither was attempted.

@@ -10,3 +10,4 @@
 - **Rejected, not built:** A pool for each kind of run has two exempt runs of any size, while a commit is limited to 32 MiB of writes. A share for queries does not help a query that needs the exemption.
 - **Cost:** The bound of the memory of runs grows by one commit. A large mutation that meets a held key runs once more.
 - **Tests:** `TestLargeMutationsHoldNoMemoryWhileTheirRegionIsStalled`, `TestInsertStopsWaitingForMemoryOnceItsRegionStalls` and `TestOnlyAQueryIsExemptBesideAnExemptCommit`.
+- **Since fixed:** Large queries and mutations [take turns for memory](../memory-guard.md): `TestWaitingQueriesGetNoLargeMutationRefused`.

@@ -1,4 +1,4 @@
-# After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)
+# After a storage outage, clients of an isolated server wait over 3 s beside a working one
 
 **Found by** an independent check of partitions. Release 9c81c87 has it too.
 
@@ -27,3 +27,5 @@ Moves during an outage are the known issue `ServerThatFirstDetectsAStorageOutage
 Pushes then took 5.0 to 7.2 s instead of at most 1.63 s. The wait also remained if the storage nodes had lost only their links to each other.
 
 **Test.** `TestKnownIssueRecoveredServerStillReportsItsOutage`.
+
+**Since replaced.** [Server leases](../server-leases.md) replaced the probes, the median and that test. See `TestOutageOfAllStorageCostsOneDialPerSampleAndLeavesNoTrace`.

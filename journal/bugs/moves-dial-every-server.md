@@ -39,3 +39,5 @@ A busy server cannot be told from a silent one until it answers, so fewer dials 
 silence.test.ts has the expected failure "the probe after a silence dials many busy servers".
 
 **Tests.** `TestMoveDialsOneOfManyBusyServers`, `TestServerInAMinorityPrefersABusyServer`; move.test.ts, "a move gives a server a second before it dials another".
+
+**Later.** [Server leases](../server-leases.md) fixed the late move (`TestMovePassesTwoSilentServersWithinASecond`). The dials after a silence stay open, with steps of 190 ms. [A client cannot avoid them](../shared-links.md#lossy-links) and still pass a silent zone in time.

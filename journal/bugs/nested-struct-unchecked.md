@@ -21,3 +21,4 @@
 - **Tests.** `TestRenamedFieldOfAStructWithTagOptionsIsRefused`, `TestDecoderThatKeepsItsNameChecksStoredAndConcurrentValues`,
   `TestWritesResumeIfTheNewVersionDiesInItsLastCheck`, `TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade`,
   `TestFirstGoUpgradeRefusesAChangedType`, `TestKnownIssueUpgradeOfFormatVersion1MissesANarrowerType`.
+- **Since fixed:** That upgrade [refuses both cases](../go-deploys.md#the-first-upgrade-from-an-early-release), and names the row: `TestUpgradeOfFormatVersion1RefusesANarrowerType`.

@@ -1,4 +1,4 @@
-# A Node.js process loses its queued mutations when it ends (open)
+# A Node.js process loses its queued mutations when it ends (an assumption)
 
 - **Found by:** a review of the client's documented limits.
 - **Symptom:** A mutation that waits for a connection is gone after a restart. Its promise never resolved, and `isStored` was false.
@@ -9,3 +9,4 @@
   serves many runs, and a container has none that lasts. So that default makes stopped programs write, later and unasked.
 - **Remedy:** A program that needs a durable queue passes a `storage`.
 - **Test:** storage.test.ts, "known issue, expected to fail: in Node".
+- **Now an assumption:** The [guarantees](../../docs/guarantees.md#assumptions) exclude a mutation that is only in memory. The behavior is unchanged, and that test is gone.

@@ -21,3 +21,5 @@ failed. A restored cluster would take no mutation, job or deploy for up to a day
 
 **Test.** `TestRequestThatABackupWithoutRecordsMayContainIsRefused`; `TestReleaseRetryDoesNotRunAgainAfterARestore` retries every request.
 `TestKnownIssueLateRetryRunsAgainAfterABackupWithoutRecords` shows the rest.
+
+**Since refused.** Such a restore [fails](../unverifiable-input.md) without `--allow-repeated-requests`: `TestBackupWithoutRecordsIsRefusedUntilItsRequestsHaveExpired`.

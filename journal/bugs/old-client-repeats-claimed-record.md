@@ -15,3 +15,4 @@
 - **Fix:** If the rewrite fails, the client reports the storage error and sends under the claim alone.
 - **Still open:** Such a mutation runs twice if the client is rolled back to 9c81c87 before the reply. Requiring the rewrite was the attempt to prevent that, and it lost mutations without any rollback. Withdrawing the later claims to make space for the oldest record has not been tried.
 - **Tests:** claims.test.ts, "is sent under its claim if the storage is too full", and the expected failure "a full storage hides the request id".
+- **Since replaced:** [A stored queue has a named user and a real lock](../named-user-and-locked-queue.md), which replaced the claims and the tests above.

@@ -17,3 +17,4 @@
 - **No fix is possible** for a related case: on the active version, `--rollback` of 9c81c87 returns before it writes anything. It equals a plain restart, so it does not retire the
   interrupted version, whose next start upgrades the cluster.
 - **Test.** `TestKnownIssueOldBinaryCannotRollBackAKilledUpgrade`, an expected failure.
+- **Since fixed:** The first upgrade [no longer pauses the cluster](../go-deploys.md#the-first-upgrade-from-an-early-release), and the expected failure went with the pause.

@@ -13,3 +13,5 @@ Binaries of 9c81c87 roll back from version 1 to the retired version 0, and then 
 Two TypeScript deploys that restore the bundle leave the same record, and must not replace version 2, so no rule on the record separates the two.
 Nor can other keys: that release writes none for a rollback, and its maintenance deletes the earlier records within seconds.
 `TestKnownIssueTwoOldRollbacksDoNotReplaceAStoppedVersion` shows it. It was not run with separate processes.
+
+**Since fixed.** [Only a deploy changes the Go version](../go-deploys.md), so a start activates nothing. The order of starts and the tests of that order are gone.

@@ -1,4 +1,4 @@
-# Without Web Locks, another tab overtakes a mutation that is only in memory (open)
+# Without Web Locks, another tab overtakes a mutation that is only in memory
 
 - **Found by:** the simulation of the mutation queue.
 - **Symptom:** A tab's first mutation is not stored, because its write failed or the storage was cleared, and its second is. Another tab
@@ -11,3 +11,4 @@
   also while the holder was frozen. But clearing the site's data gave the lock to a second tab while the first still ran, and a blocked request cannot be
   cancelled, so a third tab got no answer at all. The exclusive mode writes no claims, so two holders could run a mutation twice. It would not cover another `storage`, and was not built into the client.
 - **Test:** claims.test.ts, "known issue, expected to fail: another process sends a stored mutation before an earlier one".
+- **Since replaced:** [A stored queue has a named user and a real lock](../named-user-and-locked-queue.md). A page without Web Locks stores no new mutations, and the claims and those tests are gone.

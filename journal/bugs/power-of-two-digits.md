@@ -1,4 +1,4 @@
-# 54 powers of two print with an extra digit (open)
+# 54 powers of two print with an extra digit (an assumption)
 
 Found by an independent test that compared the TypeScript runtime with Node.js. `String(2 ** -24)` is `5.9604644775390625e-8` instead of `5.960464477539063e-8`.
 Of the 2,098 powers of two, 54 differ. Each string parses to the same number, so only a stored or compared string shows it.
@@ -21,3 +21,5 @@ The server's own encoder of plain data prints the shortest form. `TestPlainDataS
 It now corrects exactly these 54 texts in the engine's output with the digits of `encoding/json`, and also compares every power of two.
 
 Tests: that one, which fails if the count of 54 changes, and `TestTextOfEveryPowerOfTwoParsesToIt`.
+
+**Now an assumption.** The [guarantees](../../docs/guarantees.md#assumptions) exclude it. The behavior is unchanged.

@@ -7,3 +7,4 @@
   That is [the wrong answer which the check prevents](old-key-unreachable-after-upgrade.md), so the change was dropped.
 - **Open.** To recover, correct the row with a new build whose unmarshaler leaves values unchanged, and start the upgrade with a new `App.Version`. That worked with separate processes, and the changelog now says so.
 - **Test.** `TestKnownIssueRefusedUpgradeOfFormatVersion1LeavesNoServer`, an expected failure. It covers the refusal, not the old binary.
+- **Later:** [A deploy](../go-deploys.md) now makes that upgrade, and the new version can correct the row: `TestKeyThatRefusesTheFirstGoUpgradeCanBeCorrectedByTheNewVersion` replaced that test.

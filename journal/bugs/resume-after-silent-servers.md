@@ -17,7 +17,7 @@ It still waits 3.25 s if no server answers, so a stall of the whole cluster disc
 **Cost.** An idle socket gets half as many heartbeats again, which costs server CPU and phone batteries; silent-servers.md estimates 63 us per commit for 0.7 s against 1.4 s. A server whose handshake
 takes over 250 ms causes further handshakes.
 
-**Open.** A client with a round trip above 50 ms waits up to 6 s longer: `TestKnownIssueResumeOnASlowPathTakesOverTwoSeconds`. On such a path a lost packet looks like a silent server
+**Open.** A client with a round trip above 135 ms (50 ms [at the time](../shared-links.md)) misses the bound: `TestKnownIssueResumeOnASlowPathTakesOverTwoSeconds`. On such a path a lost packet looks like a silent server
 for longer than the bound leaves, and clients that left at once reconnected 1.86 times an hour against a limit of 0.5 (slow-paths.md).
 
 **Tests.** `TestClientResumesWithinThePushDeadlineAfterSilentServers`; watchdog.test.ts.

@@ -27,3 +27,5 @@ after schedules A, B and A, it has schedule A in both cases. That needs a versio
 An independent test of the fix found the reverse, also in 9c81c87. If the version that no server applied had removed or rescheduled the job, its stored due time passes, and it runs under the next version.
 That looks like a run which was due before the removal, and must not be skipped. Telling them apart needs the time of each removal, which the catalog does not keep.
 `TestKnownIssueRedeclaredJobRunsAnExtraOccurrence` shows it.
+
+**Since fixed.** A deploy [stores the schedules that it replaces](../go-deploys.md#recurring-jobs). Both expected failures became assertions in `job/outage_test.go`.

@@ -16,3 +16,5 @@ otherwise did (fleet.md): `TestKnownIssueSlowServerKeepsClientsBeyondThePushDead
 `TestKnownIssueEventStreamStaysOnASlowServerWithoutWebSockets`.
 
 **Tests.** `TestLateServerEndsItsEventStreamsOnceAnotherIsBetter`, `TestMissedSamplesDoNotLowerTheShedRate`, `TestShedRateGrowsWithDelayAndEvidence`.
+
+**Later.** [Server leases](../server-leases.md) fixed the event streams (`TestLateServerWithoutWebSocketsEndsItsEventStreams`). The late moves [stay open](../gradual-shedding.md#a-starved-server), as `TestKnownIssueServerOnASlowLinkMovesItsClientsSlowly`.

@@ -1,4 +1,4 @@
-# Slow `Stale` callbacks delay the marks of other subscriptions (open)
+# Slow `Stale` callbacks delay the marks of other subscriptions
 
 - **Found by** an independent test of the Go client.
 - **Symptom.** With callbacks of 2 to 100 ms for every kind of update, 10 of 18 clients showed an outdated result as current for over 2 s, and one for 6.2 s.

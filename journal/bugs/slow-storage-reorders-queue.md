@@ -13,3 +13,4 @@
   Failing the overtaken queue afterwards would lose stored mutations, and a client that ends before the recovery could not even record
   that it overtook them.
 - **Test:** storage.test.ts, "the stored queue is sent first if" (two tests), and the known issue after them.
+- **Since fixed:** A queue that cannot be read [rejects new mutations](../named-user-and-locked-queue.md) instead of being overtaken.

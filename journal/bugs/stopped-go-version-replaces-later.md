@@ -20,3 +20,5 @@ stored data are equal in both, so any rule decides both alike.
 An order of builds, such as their times, is equal in both too, and so refuses the second. A marker file would separate them only on a host that keeps its disk, and
 servers have no data directory. A required deploy number would separate them, but would refuse the command lines that 9c81c87 documents.
 `TestKnownIssueVersionThatNeverReachedStorageReplacesALaterOne` shows it.
+
+**Since fixed.** [Only a deploy changes the Go version](../go-deploys.md), so a start activates nothing. The order of starts and the tests of that order are gone.

@@ -20,3 +20,5 @@ was avoided for a minute. The exception now lasts until its delay is below 500 m
 **Cost.** A server whose link to storage fails repeatedly gets clients again between the failures.
 
 **Tests.** `TestServerThatFirstDetectsAStorageOutageIsNotAvoidedAfterIt`, and the tests of demo.test.ts that follow the outage.
+
+**Since fixed.** [Server leases](../server-leases.md) replaced the mechanisms and tests above: `TestServersThatDetectAnOutageOfAllStorageAtDifferentTimesAreNoTargetsForEachOther`.

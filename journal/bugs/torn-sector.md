@@ -12,7 +12,7 @@
 - **Regression.** A review found that the first version skipped that check after an upgrade too. Damage to an acknowledged frame, which 7038974d refuses, then passed as a torn end. A log whose tail record has the
   old key is now checked by the old rule, which still refuses a torn sector in it. The test is `TestLogWithoutTerminatorsAcceptsATornFrameAndRefusesDamage`.
 - **Limit.** A hole of under 8 bytes with written bytes after it has too little of the pattern, and is refused as damage. That needs a disk that tears within a word and also writes out of order.
-  That limit and the torn sector in a log of 7038974d are open: the node does not start. The two rejected options above were the attempts: one accepts damage, and the other can lose a commit.
+  That limit and the torn sector in a log of 7038974d are open: the node does not start. No fix is known but the two rejected options above: one accepts damage, and the other can lose a commit.
   No rule on the file can accept every hole: one of one byte is the same file as damage that gives an acknowledged frame that byte.
   Each byte less in the limit makes accepted damage 256 times as likely.
   Their expected failures are `TestKnownIssueShortHoleInATornFrameIsRefused` and `TestKnownIssueTornSectorInALogWithoutTerminatorsIsRefused`.
