@@ -17,7 +17,8 @@ type Error struct {
 	Detail  string // cause and stack, for the log and the admin only
 	// IsApplicationError marks a thrown error whose Message and Data the app has chosen.
 	IsApplicationError bool
-	// IsUnsupported marks the use of something that the TypeScript runtime lacks. A TypeScript parent of the function cannot catch it either.
+	// IsUnsupported marks the use of something that the TypeScript runtime lacks, or of more heap or call depth than it allows.
+	// A TypeScript parent of the function cannot catch it either.
 	IsUnsupported bool
 	// BackgroundFailure, unless it is nil, replaces this retryable error for a subscription, a job, or a mutation that keeps getting it.
 	// The run itself caused the refusal, and would otherwise be repeated without end.

@@ -206,13 +206,18 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call, state *act
 	if errors.Is(err, quickjs.ErrOutOfMemory) {
 		// Memory use is a function of the data that was read, so this is a result like any other.
 		thrown = function.NewLimitError("%s used more than the limit of %d MiB of memory", f.name, i.code.limits.MemoryBytes>>20)
+		thrown.IsUnsupported = true
 	} else if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
 		thrown = refused.cause
 	} else if err != nil {
 		_ = i.session.Abort(err) // Finish returns it
 	}
-	if err == nil && i.vm.HasReachedDepthLimit() && (thrown == nil || !strings.Contains(thrown.Detail, overflowMessage)) {
-		thrown = newCaughtOverflowError()
+	if err == nil && i.vm.HasReachedDepthLimit() {
+		if thrown == nil || !strings.Contains(thrown.Detail, overflowMessage) {
+			thrown = newCaughtOverflowError()
+		}
+		thrown = new(*thrown) // the error of a subquery is shared with its other parents
+		thrown.IsUnsupported = true
 	}
 	// A run with a large heap might exceed its memory limit with other values.
 	if err == nil && thrown == nil && i.vm.IsReusable() {

@@ -77,6 +77,27 @@ func TestParentCannotCatchWhatFailsItsSubquery(t *testing.T) {
 	assert.Contains(t, app.requireThrown("app:parent").Message, "a query cannot use the current time")
 }
 
+func TestParentCannotCatchALimitOfItsSubquery(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 16 << 20
+	for body, expected := range map[string]string{
+		`for (const all = []; ; ) all.push(new Uint8Array(1 << 20))`: "app:child used more than the limit of 16 MiB",
+		`recurse(8000)`:                  overflowMessage,
+		`try { recurse(8000) } catch {}`: overflowMessage,
+	} {
+		app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + `
+			const recurse = (depth) => (depth ? 1 + recurse(depth - 1) : 0);
+			export const child = query(() => { ` + body + ` });
+			export const parent = query((ctx) => ctx.runQuery("app:child").catch(() => "caught"));
+			export const grandparent = query((ctx) => ctx.runQuery("app:parent").catch(() => "caught"));`}), limits)
+		require.NoError(t, err)
+		for _, name := range []string{"app:parent", "app:grandparent"} {
+			thrown := app.requireThrown(name)
+			assert.Contains(t, thrown.Message+thrown.Detail, expected, body)
+		}
+	}
+}
+
 func TestFeatureTestsDoNotFailTheRun(t *testing.T) {
 	require.Equal(t, `["undefined",false,true,1,"ReferenceError",2]`, evaluateQuery(t, `
 		const results = [typeof fetch, "fetch" in globalThis, self.setTimeout === undefined, ((process) => process)(1)];
