@@ -71,11 +71,11 @@ An independent test found valid filters that these rules refused, some only for 
 
 | Form | Rule |
 |---|---|
-| `a \|\| all`, `a \|\| q.eq(1, 1)`, `a \|\| matchAll(q)` | The flow graph follows variables with one assignment and functions with one result. It accepts `true`, and a builder's call on booleans and integers. As `q.or`, such a filter would be constant or equal `a` |
+| `a \|\| all`, `a \|\| q.eq(1, 1)`, `a \|\| matchAll(q)` | The flow graph follows variables with one assignment and functions with one result. It accepts a builder's call on literal booleans and integers. As `q.or`, such a filter would be constant or equal `a`. A named `true` was accepted too, and [undone](bugs/valid-filter-is-refused.md#regression) |
 | `by[view] \|\| fail()` | A known function that never returns has no condition to drop |
 | `a \|\| b \|\| true` | Each variable of the chain is checked as a single one is |
 | `Boolean(a \|\| b)`, `const hasAny = a \|\| b` | Accepted if every read of the result is a test |
-| `const field = fields[name] ?? null` | Accepted if the variable is tested, since `null` then stands for no expression. A mistake in this form equals `if (by.truck)`, which was not detected before either |
+| `const field = fields[name] ?? null` | Was accepted if the variable is tested, since `null` then stands for no expression. [Undone](bugs/valid-filter-is-refused.md#regression) |
 | `q.eq(role, "admin")` without a field in the filter | Fails only at a row for which reading `role` as a path changes the comparison, and never if the two constants are equal. A mistake still fails at the first row that it should have selected or omitted |
 | A range in a named property | Followed as a computed property is |
 
@@ -92,9 +92,10 @@ No exact rule is left for either list. Each entry has a twin with the opposite i
 | `by.a && by.b`, meant as `q.and`, with `by.a` used elsewhere | `north && isCheap(q)`, meant as "if there is such a condition" |
 | `coalesce(q.field("truck"), q.field("depot"))` | `findTruck(q) ?? q.field("depot")` in a helper |
 | `by.a \|\| by.b` | `byName[view] \|\| byName.open` |
+| `by.a \|\| SHOW_ALL` | `byName[view] \|\| MATCH_ALL` |
 
 - **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
-- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): `condition || fallback` with a fallback that depends on the row or the call, which works while the condition is absent; `field ?? literal` at a row
+- **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): `condition || fallback` with a fallback that depends on the row or the call or is a named `true`, which works while the condition is absent; `field ?? literal` at a row
   without the field; the second twin above; and a range that reaches the `return` only through a helper.
 
 The types separate only one pair. A name whose type is a union of paths cannot be compared with a `string`, which `test/types/inference.ts` checks; one of type `string` looks like any other string.

@@ -180,18 +180,13 @@ func TestDefaultThatIsConstantOrOnlyTestedIsAccepted(t *testing.T) {
 		{`filter((q) => (value && isNorth(q)) || q.eq(1, 1))`, `"ab"`},
 		{`filter((q) => (no && isNorth(q)) || q.eq(1, 1))`, `"abc"`},
 		{`filter((q) => (yes && isNorth(q)) || q.eq(true, true))`, `"ab"`},
-		{`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`, `"ab"`},
 		{`filter((q) => { const all = q.and(); return (yes && isNorth(q)) || all })`, `"ab"`},
 		{`filter((q) => { const by = { north: isNorth(q) }, fail = () => { throw new Error("unknown view") }; return by[value] || fail() })`, `"ab"`},
 		{`filter((q) => { const a = yes && isNorth(q), b = no && isCheap(q); return a && b ? q.and(a, b) : a || b || true })`, `"ab"`},
 		{`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q); return Boolean(a || b) ? q.and(a, b) : true })`, `"a"`},
 		{`withIndex("by_depot", (q) => { const north = q.eq("depot", "north"), by = { cheap: north.lt("rate", 2) }; return no ? by.cheap : north })`, `"ab"`},
-		{`filter((q) => { const by = { north: q.field("truck") }, field = by[value] ?? null; return field ? q.eq(field, "t1") : true })`, `"b"`},
-		{`filter((q) => { const field = (yes && q.field("truck")) || null; return field ? q.eq(field, "t1") : true })`, `"b"`},
-		{`filter((q) => (value && isNorth(q)) || MATCH_ALL)`, `"ab"`},
 		{`filter((q) => { const matchAll = (builder) => builder.and(true); return (value && isNorth(q)) || matchAll(q) })`, `"ab"`},
 		{`filter((q) => { const a = yes && isNorth(q), b = yes && isCheap(q), hasAny = a || b; return hasAny ? q.and(a, b) : true })`, `"a"`},
-		{`filter((q) => { const field = findTruck(q, yes) ?? null; return field === null ? true : q.eq(field, "t1") })`, `"b"`},
 		{`filter((q) => { function fail() { throw new Error("unknown field") } return q.eq(findTruck(q, yes) || fail(), "t1") })`, `"b"`},
 	})
 }
@@ -217,6 +212,11 @@ func TestAlternativeThatResemblesAConstantFailsTheRun(t *testing.T) {
 		{`const any = by.a || by.b, getAny = () => any; return any && getAny()`, conditionRefusal},
 		{`const Boolean = (condition) => condition; return Boolean(by.a || by.b)`, conditionRefusal},
 		{`const truck = by.truck ?? null; return q.eq(truck, null)`, fieldRefusal},
+		{`const truck = by.truck ?? null; return q.or(truck === null, q.eq(truck, "t1"))`, fieldRefusal},
+		{`const truck = by.truck || null; return truck ? q.eq(truck, "t1") : by.b`, fieldRefusal},
+		{`return by.a || MATCH_ALL`, conditionRefusal},
+		{`return by.a || q.eq(MATCH_ALL, true)`, conditionRefusal},
+		{`const isAdmin = () => { if (no) throw new Error("no admin"); return true }; return by.a || isAdmin()`, conditionRefusal},
 		{`const truck = by.truck ?? ""; return truck ? q.eq(truck, "") : true`, fieldRefusal},
 	}
 	for index := range cases {
@@ -235,6 +235,28 @@ func TestConstantThatEqualsTheNameOfAFieldIsAccepted(t *testing.T) {
 		{`filter((q) => q.eq(name, "depot")).filter((q) => isNorth(q))`, `"ab"`},
 		{`filter((q) => (no ? isNorth(q) : q.eq(name, name)))`, `"abc"`},
 	})
+}
+
+func TestOperandThatNoRowCanHoldFailsTheRun(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => q.gt(q.field("rate"), BigInt("2")))`, "cannot compare a bigint"},
+		{`filter((q) => q.eq(2n, q.field("rate")))`, "cannot compare a bigint"},
+		{`filter((q) => q.gt(q.field("rate"), Date.now))`, "cannot compare a function"},
+		{`filter((q) => q.neq(q.field("truck"), Symbol()))`, "cannot compare a symbol"},
+		{`filter((q) => q.and(q.lt(1n, 2n), isNorth(q)))`, `"ab"`},
+	})
+}
+
+func TestNameOfAnArrayFieldWithoutTheBuilderFailsTheRun(t *testing.T) {
+	app, err := loadApp(t, writeApp(t, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			export default defineSchema({ loads: defineTable({ id: v.string(), tags: v.array(v.string()) }).primaryKey(["id"]) });`,
+		"app.ts": testImports + `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", tags: ["cold"] }));
+			export const list = query(({ db }) => db.query("loads").filter((q) => q.eq(JSON.parse('"tags"'), "cold")).collect());`,
+	}), defaultLimits)
+	require.NoError(t, err)
+	app.requireValue("app:seed", "{}")
+	require.Contains(t, app.requireThrown("app:list").Message, "the first names a field")
 }
 
 func TestCheckedLogicalOperatorsKeepTheirResults(t *testing.T) {
@@ -277,6 +299,13 @@ func TestKnownIssueValidFilterThatEqualsAMistakeIsRefused(t *testing.T) {
 		// Other spellings of the same defaults.
 		`filter((q) => { var condition; if (yes) condition = isNorth(q); return condition || isCheap(q) })`:                                        `"ab"`,
 		`filter((q) => { const own = { field: (path) => (path ? q.field(path) : undefined) }; return q.eq(own.field("truck") ?? "", undefined) })`: `"ac"`,
+
+		// A named true may be a flag, and null may stand for an absent value.
+		`filter((q) => { const all = true; return (yes && isNorth(q)) || all })`:                                                        `"ab"`,
+		`filter((q) => { const by = { north: q.field("truck") }, field = by[value] ?? null; return field ? q.eq(field, "t1") : true })`: `"b"`,
+		`filter((q) => { const field = (yes && q.field("truck")) || null; return field ? q.eq(field, "t1") : true })`:                   `"b"`,
+		`filter((q) => (value && isNorth(q)) || MATCH_ALL)`:                                                                             `"ab"`,
+		`filter((q) => { const field = findTruck(q, yes) ?? null; return field === null ? true : q.eq(field, "t1") })`:                  `"b"`,
 
 		// The string names a field, and a row has the other constant in that field.
 		`filter((q) => q.eq(name, "south"))`: `""`,

@@ -36,7 +36,6 @@ type flowNode struct {
 	function  *flowFunction       // of a functionNode
 	position  instructionPosition // of a callNode
 	hasSpread bool                // of a callNode, whose arguments are then unknown
-	isTrue    bool                // of a booleanNode
 	variableUses
 
 	origins origins // see operands.go
@@ -342,7 +341,7 @@ func (t *flowTracer) traceValue(current instruction, position instructionPositio
 		top := t.pop()
 		t.push(top, top)
 	case engine.EOP_push_true, engine.EOP_push_false:
-		t.push(t.addNode(flowNode{nodeType: booleanNode, isTrue: opcode == engine.EOP_push_true}))
+		t.push(t.addNode(flowNode{nodeType: booleanNode}))
 	case engine.EOP_push_i32:
 		t.push(t.addNode(flowNode{nodeType: integerNode}))
 	case engine.EOP_fclosure:

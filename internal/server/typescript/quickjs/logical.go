@@ -103,17 +103,13 @@ func (a *operandAnalysis) resolveConstant(node *flowNode) *flowNode {
 	return a.unknown
 }
 
-// isConstantCondition reports whether node is true, or a builder's result that is the same in every run, such as q.eq(1, 1).
+// isConstantCondition reports whether node is a builder's result for literals, such as q.eq(1, 1). A named constant may be a flag.
 // A string may be meant as a path, and a method with one number, such as amount.gt(1), reads its receiver.
-func (a *operandAnalysis) isConstantCondition(node *flowNode) bool {
-	if !isBuilderCall(node) {
-		return node.isTrue
-	}
+func isConstantCondition(node *flowNode) bool {
 	isVariable := func(argument *flowNode) bool {
-		value := a.resolveConstant(argument)
-		return value == nil || value.nodeType != booleanNode && (value.nodeType != integerNode || len(node.arguments) == 1)
+		return argument.nodeType != booleanNode && (argument.nodeType != integerNode || len(node.arguments) == 1)
 	}
-	return !node.hasSpread && !slices.ContainsFunc(node.arguments, isVariable)
+	return isBuilderCall(node) && !node.hasSpread && !slices.ContainsFunc(node.arguments, isVariable)
 }
 
 // isConstantCall reports whether code calls a builder method of a variable without arguments, as in q.and().
@@ -157,10 +153,8 @@ func (a *assembler) emitLogicalChecks(code []instruction, operator logicalOperat
 	variables, last := splitVariables(code, operator, labelIndexes)
 	right := listRightOperand(code, last)
 	isConstant := right != nil && (isLiteral(right) || a.vm.isConstantCall(right))
-	// In `field = fields[name] ?? null` before a test of field, null stands for the absence of an expression.
-	isAbsence := isConstant && isAbsenceLiteral(right) && end.variable != nil && end.variable.isTested
 	if operator.opcode == engine.EOP_is_undefined_or_null {
-		if isConstant && !isAbsence {
+		if isConstant {
 			a.emitOperandCheck(UseInDefault)
 		}
 		return
@@ -170,8 +164,8 @@ func (a *assembler) emitLogicalChecks(code []instruction, operator logicalOperat
 		lastOperand = a.operands.resolveConstant(end.lastOperand)
 	}
 	switch {
-	case isAbsence || lastOperand == nil:
-	case isConstant || a.operands.isConstantCondition(lastOperand):
+	case lastOperand == nil:
+	case isConstant || isConstantCondition(lastOperand):
 		a.emitOperandCheck(UseInOrWithLiteral)
 	case len(right) == 1 && right[0].getOpcode() == engine.EOP_scope_get_var:
 		variables = append(variables, right[0])
@@ -182,10 +176,6 @@ func (a *assembler) emitLogicalChecks(code []instruction, operator logicalOperat
 	for _, read := range variables {
 		a.emitVariableCheck(read)
 	}
-}
-
-func isAbsenceLiteral(code []instruction) bool {
-	return len(code) > 0 && slices.Contains([]byte{engine.EOP_null, engine.EOP_undefined, engine.EOP_push_false}, code[len(code)-1].getOpcode())
 }
 
 // splitVariables returns the reads of b and c in `a || b || c || rest`, and the operator before rest. All have one label.

@@ -81,13 +81,18 @@ function evaluate(operand: unknown, row: unknown): any {
 
 const TYPE_ORDER = ["undefined", "object", "boolean", "number", "string"];
 
+function getTypeRank(value: unknown): number {
+  const rank = TYPE_ORDER.indexOf(typeof value);
+  return rank >= 0 ? rank : refuse(`a filter expression cannot compare a ${typeof value}, which no row can hold`);
+}
+
 /** Orders scalars as an index does: absent, null, booleans, numbers, then strings by code point. */
 function compare(left: any, right: any): number {
   if ((typeof left === "object" && left !== null) || (typeof right === "object" && right !== null)) {
     throw new TypeError("a filter expression cannot compare arrays or objects; use filter((row) => ...)");
   }
   if (left === right) return 0;
-  if (typeof left !== typeof right) return TYPE_ORDER.indexOf(typeof left) - TYPE_ORDER.indexOf(typeof right);
+  if (typeof left !== typeof right) return getTypeRank(left) - getTypeRank(right);
   if (typeof left !== "string") return left - right;
   let index = 0;
   while (left.charCodeAt(index) === right.charCodeAt(index)) index++;
@@ -177,7 +182,7 @@ export class ExpressionBuild {
           this.pathChecks.push((row) => {
             const value = readPath(row, left.split("."), true);
             const isScalar = typeof value !== "object" || value === null;
-            if (isScalar && accepts(compare(value, right)) !== accepts(compare(left, right)))
+            if (!isScalar || accepts(compare(value, right)) !== accepts(compare(left, right)))
               refusePathComparison(name);
           });
         }
