@@ -17,6 +17,9 @@
 - **Regression:** An independent test found valid apps that the first version refused: a page that imports a module and calls any `buildQuery(...)`, and a module that is also loaded with `import()`, whose stacks have the bundler's
   initializer. Only exports count now, and a stack ends at that initializer.
 - **Classes and loops:** The static members of an exported class are searched too. Functions from one loop have one stack, so they are counted: if a module has more of them nested than the other modules export, one is ignored.
+- **Second regression:** An independent test found that the search of the exports, in JavaScript, took 45 µs for each object, within the module's run time. A table of 200,000 entries deployed in 20 s instead of 1.5, and one of 420,000 was refused.
+  The search now reads the engine's objects from Go. The larger table deploys in 3.0 s, against 2.3 and 2.8 s without a search (`TestSearchForNestedFunctionsAllocatesNothingForALargeExport`). It no longer looks into a `Proxy`.
+  Rejected by argument: searching only if no module exports some function by name would parse the source maps of most apps at each load.
 - **Still open** (`TestKnownIssueSomeIgnoredFunctionsAreNotRefused`): A `.tsx` file that a module imports may export a function for that module to wrap, as `_lib.ts` may, so no rule separates that from a forgotten export.
   Only running any other `.tsx` file tells what its wrappers return. That was not built, since each build would bundle and run every file of a front end that exports the result of a call, such as `memo(...)`.
 - **Test:** `TestFunctionThatWouldBeIgnoredFailsTheDeploy` and `TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere`.

@@ -167,7 +167,7 @@ func (c *Code) describeModule(loaded *module, source string, isForActions bool) 
 			described.jobs, err = i.describe("describeRecurringJobs", exports)
 		}
 		if err == nil {
-			described.declarations, err = i.describe("describeDeclarations", exports)
+			described.declarations, err = i.describe("describeDeclarations", exports, i.host)
 		}
 		if err == nil && loaded.name == schemaModule {
 			described.schema, err = i.describe("describeSchema", exports)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
 // moduleDeclarations is the result of describeDeclarations in the runtime.
@@ -33,6 +34,20 @@ func (d moduleDeclarations) locateDefinition(stack string) string {
 		positions.WriteString(mapped)
 	}
 	return positions.String()
+}
+
+// findMembers implements Host.findMembers.
+func (i *instance) findMembers(arguments []quickjs.Value) (quickjs.Value, error) {
+	targets, _ := arguments[1].GetElements()
+	members, err := i.vm.FindMembers(arguments[0], targets, func(getter quickjs.Value) (quickjs.Value, error) { return i.vm.Call(arguments[2], getter) })
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	pairs := make([]quickjs.Value, len(members))
+	for index, member := range members {
+		pairs[index] = i.vm.NewArray([]quickjs.Value{i.vm.NewString(member.Path), member.Value})
+	}
+	return i.vm.NewArray(pairs), nil
 }
 
 func (c *Code) addDeclarations(loaded *module, text []byte) error {

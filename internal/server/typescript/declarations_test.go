@@ -60,6 +60,8 @@ func TestFunctionThatWouldBeIgnoredFailsTheDeploy(t *testing.T) {
 		`function users.list inside`:                      {"app.ts": `export * as users from "./_users";`, "_users.ts": listModule},
 		`function users.get inside`: {"_lib.ts": wrapper, "app.ts": `import { userQuery } from "./_lib";
 			export const list = userQuery(() => null), users = { get: userQuery(() => null) };`},
+		`function sparse.100000 inside`:       {"app.ts": queryImport + `export const sparse = []; sparse[100000] = query(() => null);`},
+		`function partial.0.get inside`:       {"app.ts": queryImport + `export const partial = [{ __proto__: null, get: query(() => null) }]; partial.length = 3;`},
 		`function Admin.list inside`:          {"app.ts": queryImport + `export class Admin { static list = query(() => null) }`},
 		`function all.get inside`:             {"app.ts": loopModule + `export const { list } = all;`},
 		`function all.list or all.get inside`: {"app.ts": loopModule, "users.ts": `import { all } from "./app"; export const { get } = all;`},
@@ -78,6 +80,7 @@ func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
 	require.NoError(t, loadLinkingApp(t, map[string]string{
 		"users.ts":      listModule + `export const all = { list };`,
 		"deep/index.ts": `export * as users from "../users"; export const config = { get key() { return process.env.KEY } }; config.self = config;`,
+		"hidden.ts":     queryImport + `export const hidden = { [Symbol()]: query(() => null), deleted: query(() => null), set key(_) {} }; delete hidden.deleted;`,
 		"linked.ts":     `export { list } from "./admin/users"; export { list as render } from "./mail.tsx";`,
 		"loop.ts":       loopModule + `export const { list } = all;`,
 		"rest.ts":       `import { all } from "./loop"; export const { get } = all; export * as loop from "./loop";`,
@@ -90,6 +93,21 @@ func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
 		"lazy.ts":       queryImport + `import { list } from "./users"; export const handlers = { list }, run = query(async () => Object.keys(await import("./users")));`,
 		"store.tsx":     `const createAction = (type) => ({ type }); export const add = createAction("add");`,
 	}, map[string]string{"users.ts": listModule, "_draft.ts": listModule, "node_modules/other/index.js": listModule}))
+}
+
+// A search in JavaScript would also use up the run time of the module.
+func TestSearchForNestedFunctionsAllocatesNothingForALargeExport(t *testing.T) {
+	t.Parallel()
+	measureHeapBytes := func(imports string) int {
+		directory := writeApp(t, map[string]string{"users.ts": listModule, "zip.ts": queryImport + imports + `
+			export const table = Array.from({ length: 20000 }, (_, zip) => ({ zip, position: [zip, zip] })), find = query(() => table[7]);`})
+		app, err := loadApp(t, directory, defaultLimits)
+		require.NoError(t, err)
+		found, err := app.program.FindFunction("zip:find")
+		require.NoError(t, err)
+		return found.(*boundFunction).module.heapBytes
+	}
+	require.InEpsilon(t, measureHeapBytes(""), measureHeapBytes(`import "./users";`), 0.05)
 }
 
 // See journal/bugs/deploy-ignored-declarations.md.

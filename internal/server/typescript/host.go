@@ -75,6 +75,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("refuse", 1, i.refuseWithMessage)
 	add("checkFieldPath", 2, i.checkFieldPath)
 	add("classifyConstant", 2, i.classifyConstant)
+	add("findMembers", 3, i.findMembers)
 	add("importWebModule", 1, i.importWebModule)
 	add("parseUrl", 2, i.parseURL)
 	add("setUrlComponent", 3, i.setURLComponent)

@@ -176,8 +176,8 @@ func (i *instance) callExport(exports quickjs.Value, name string, arguments ...q
 }
 
 // describe returns the result of callRuntime as JSON.
-func (i *instance) describe(name string, argument quickjs.Value) ([]byte, error) {
-	description, err := i.callRuntime(name, argument)
+func (i *instance) describe(name string, arguments ...quickjs.Value) ([]byte, error) {
+	description, err := i.callRuntime(name, arguments...)
 	if err != nil {
 		return nil, err
 	}

@@ -329,6 +329,10 @@ func isEnumerable(property engine.TJSShapeProperty) bool {
 	return property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_ENUMERABLE != 0
 }
 
+func isDataProperty(property engine.TJSShapeProperty) bool {
+	return property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_TMASK == engine.MJS_PROP_NORMAL
+}
+
 func getShapeProperties(address uintptr) []engine.TJSShapeProperty {
 	shape := at[engine.TJSShape](address)
 	hashTableBytes := 4 * uintptr(shape.Fprop_hash_mask+1)
@@ -343,6 +347,15 @@ func getElements(array *engine.TJSObject) ([]Value, bool) {
 		return nil, false
 	}
 	return getSlice[Value](storage.values, int(storage.count)), true
+}
+
+// getFastElements returns the elements of an array that are not in its shape. Holes may follow them.
+func getFastElements(array *engine.TJSObject) []Value {
+	if array.F__ccgo16&objectFastArrayBit == 0 {
+		return nil
+	}
+	storage := (*fastArray)(unsafe.Pointer(&array.Fu))
+	return getSlice[Value](storage.values, int(storage.count))
 }
 
 // getCodeUnits returns the content of a flat string: Latin-1, or else UTF-16.

@@ -27,6 +27,12 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
    * path of a field of `table`. The result is "doubtful" if it may also be data that happens to equal such a path.
    */
   classifyConstant(table: string, text: string): "path" | "doubtful" | undefined;
+  /** Returns the `targets` within the plain objects, arrays and functions of `root`. `readGetter` gives the value for a getter. */
+  findMembers(
+    root: object,
+    targets: unknown[],
+    readGetter: (getter: () => unknown) => unknown,
+  ): [path: string, target: unknown][];
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;

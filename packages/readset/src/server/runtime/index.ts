@@ -75,7 +75,7 @@ export function describeRecurringJobs(module: Record<string, CronsDefinition | u
 }
 
 /** Names the routes and recurring jobs that a module and its imports have declared, and those that it exports. */
-export function describeDeclarations(module: any) {
+export function describeDeclarations(module: any, host: Host) {
   const describe = (declaration: RouteDefinition | RecurringJob) =>
     "name" in declaration
       ? `the recurring job "${declaration.name}"`
@@ -83,7 +83,7 @@ export function describeDeclarations(module: any) {
   return {
     declared: declarationLists.flat().map(describe),
     exported: [...listRoutes(module), ...describeRecurringJobs(module)].map(describe),
-    ...describeDefinitions(module),
+    ...describeDefinitions(module, host),
   };
 }
 
