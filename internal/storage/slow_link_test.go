@@ -134,6 +134,37 @@ func TestLargeCommitOnSlowLinksSucceedsOnItsRetry(t *testing.T) {
 	}
 }
 
+func TestRetriesOfALargeCommitOnSlowLinksBlockNoOtherClientForLong(t *testing.T) {
+	commit := func(c *testCluster, key string) error {
+		_, err := c.client.Commit(c.newTransaction("v", key), timeout)
+		return err
+	}
+	read := func(c *testCluster, key string) error {
+		c.read(key)
+		return nil
+	}
+	for name, access := range map[string]func(*testCluster, string) error{"commit": commit, "read": read} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.write("v", "a")
+				c.splitAt("a01")
+				startCommit, keys := c.newSlowWriter(), listRowKeys(60)
+				for range 3 {
+					awaitLarge := startCommit(100_000, keys...)
+					c.sleep(600 * time.Millisecond) // in which its first key is locked
+					startTime := c.host.Now()
+					for access(c, keys[0]) != nil && c.host.Now()-startTime < time.Minute {
+						c.sleep(10 * time.Millisecond)
+					}
+					require.Less(t, c.host.Now()-startTime, maxMutationOutage)
+					_ = awaitLarge()
+					c.sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
 func TestLargeValuesCrossASlowLinkOnce(t *testing.T) {
 	const rowCount, rowBytes = 5, 400_000
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
@@ -193,5 +224,32 @@ func TestLargeReadReplyCrossesASlowLinkOnce(t *testing.T) {
 		require.NoError(t, err)
 		c.sleep(5 * time.Second)
 		require.Equal(t, 1, replyCount)
+	})
+}
+
+// A run abandons its first read after 400 ms, and sends another. See journal/bugs/large-commit-on-slow-link.md.
+func TestKnownIssueRunRepeatsALargeReadOnASlowLink(t *testing.T) {
+	const rowBytes = 900_000
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		key := listIndexKeys(1, 0, 1)[0]
+		c.write(strings.Repeat("v", rowBytes), key)
+		client, process := c.newClient("server")
+		server := cache.New(cache.Config{Host: process, Store: client})
+		c.waitUntil("the feed has started", 5*time.Second, server.IsReady)
+		stamp, replyCount := c.getStamp(), 0
+		c.sleep(time.Second)
+		c.observeMessages(func(_ network.Packet, message *wire.Message) { replyCount += message.SizeVT() / rowBytes })
+		c.limitLinks(func(packet network.Packet) bool { return packet.To == "server" })
+		snapshot := server.NewSnapshot()
+		snapshot.Begin(cache.Options{At: stamp, Timeout: timeout, IsStalled: server.IsHeld})
+		value, err := snapshot.Get([]byte(key))
+		snapshot.End()
+		require.NoError(t, err)
+		require.Len(t, value, rowBytes)
+		var violation error
+		if replyCount > 1 {
+			violation = fmt.Errorf("the row was sent %d times, expected once", replyCount)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

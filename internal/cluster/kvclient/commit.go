@@ -66,9 +66,11 @@ type attempt struct {
 	committer             *committer
 	id                    *wire.TransactionID
 	sendTime, lockTimeout time.Duration
-	baseTimeout           time.Duration // for the size of the transaction, on a fast node
+	baseTimeout           time.Duration // for the size of the transaction and gracePeriod, on a fast node
 	// partWindowCount is how many windows of parts the largest participant needs, or 0 for a transaction below maxPartBytes.
 	partWindowCount int
+	// gracePeriod is the time that a slow link adds. Leaders allow it only while no other request needs the locks.
+	gracePeriod time.Duration
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
 	doubtTime time.Duration
 	// hasNotices means that the participants with keys learn of a commit from the other participants.
@@ -107,9 +109,9 @@ func (m *commit) startAttempt() {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
 		if m.byteCount >= maxPartBytes {
 			m.partWindowCount = m.countPartWindows()
+			m.gracePeriod = 2 * time.Duration(m.partWindowCount) * m.committer.partWindowDelay
 		}
-		transferTime := time.Duration(m.byteCount)*prepareTimePerByte + time.Duration(m.partWindowCount)*m.getPartWindowTimeout()
-		m.sendPrepares(transaction, prepareTimeout+transferTime+time.Duration(itemCount)*prepareTimePerItem)
+		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
 		if m.commitsAlone() {
 			m.own = m.committer.feed.beginOwnCommit(m.participants[0].parts[0].Writes)
 		}
@@ -158,8 +160,8 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID, NeedsNotices: a.hasNotices && member.hasKeys}
 		extraTimeout = max(extraTimeout, a.committer.extraPrepareTimeouts[member.leader.node])
 	}
-	a.sendTime, a.baseTimeout, a.lockTimeout = a.now, timeout, timeout+min(extraTimeout, prepareTimeout)
-	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
+	a.sendTime, a.baseTimeout, a.lockTimeout = a.now, timeout+a.gracePeriod, timeout+min(extraTimeout, prepareTimeout)
+	a.doubtTime = a.now + a.baseTimeout + extraTimeout + doubtMargin
 	leaseMillis := uint32(a.startLease().Milliseconds())
 	isWide := len(participants) > a.committer.maxListedParticipantCount
 	for index, member := range a.participants {
@@ -172,7 +174,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
 			part.ValidUntil = transaction.ValidUntil
 			part.WallClockMillis = uint64(a.host.WallClock().UnixMilli())
-			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
+			part.TimeoutMillis, part.LeaseMillis, part.GraceMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis, uint32(a.gracePeriod.Milliseconds())
 		}
 		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0].packPrepare()}}), 1
 		member.sendToLeader(member.leader)
@@ -198,7 +200,7 @@ func (a *attempt) adaptTimeouts() {
 	for _, member := range a.participants {
 		node := member.leader.node
 		switch isAnswered := member.answer.GetTransactionState() != nil; {
-		case !isAnswered && elapsed >= a.lockTimeout:
+		case !isAnswered && elapsed >= a.lockTimeout+a.gracePeriod:
 			extraTimeouts[node] = min(max(extraTimeouts[node], 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
 		case isAnswered && 2*elapsed > a.baseTimeout:
 			extraTimeouts[node] = min(max(extraTimeouts[node], 2*elapsed-a.baseTimeout), maxExtraPrepareTimeout)
@@ -220,14 +222,6 @@ func (a *attempt) adaptPartWindowDelay(elapsed time.Duration) {
 	case elapsed >= prepareTimeout:
 		c.partWindowDelay = max(c.partWindowDelay, min(a.router.GetLinkDelay(), elapsed))
 	}
-}
-
-// getPartWindowTimeout returns the time that a slow link adds for each window of parts.
-func (a *attempt) getPartWindowTimeout() time.Duration {
-	if a.partWindowCount == 0 {
-		return 0
-	}
-	return 2 * a.committer.partWindowDelay
 }
 
 func (p *participant) isUnprepared() bool {

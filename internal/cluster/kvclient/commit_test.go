@@ -259,5 +259,6 @@ func TestLargeCommitGetsNoTimeForItsLinkAfterAWaitForLocks(t *testing.T) {
 		}
 		require.Len(t, node.received, 2)
 		require.Equal(t, node.received[0].GetPrepare().TimeoutMillis, node.received[1].GetPrepare().TimeoutMillis)
+		require.Zero(t, node.received[1].GetPrepare().GraceMillis)
 	})
 }

@@ -38,8 +38,7 @@ func (a *attempt) startLease() time.Duration {
 	if a.lockTimeout <= lease+leaseRenewalInterval {
 		return 0
 	}
-	lease += a.getPartWindowTimeout() // a renewal queues behind the parts in flight
-	for _, member := range a.participants {
+	for _, member := range a.participants { // a renewal queues behind the parts in flight
 		for _, part := range member.parts[:min(len(member.parts), partWindow)] {
 			lease += time.Duration(part.packPrepare().SizeVT()) * prepareTimePerByte
 		}

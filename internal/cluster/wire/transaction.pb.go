@@ -215,6 +215,8 @@ type Prepare struct {
 	// Unless 0, a participant refuses a grant at or above it. Each must, since the largest grant is the commit timestamp.
 	ValidUntil    uint64 `protobuf:"varint,30,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
 	GroupVersions []byte `protobuf:"bytes,31,opt,name=group_versions,json=groupVersions,proto3" json:"group_versions,omitempty"` // kv.PackedPairs; see kv.Transaction
+	// Extends both the timeout and the lease, but only until the locks delay or refuse another request. A leader may ignore it.
+	GraceMillis   uint32 `protobuf:"varint,32,opt,name=grace_millis,json=graceMillis,proto3" json:"grace_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Prepare) GetGroupVersions() []byte {
 		return x.GroupVersions
 	}
 	return nil
+}
+
+func (x *Prepare) GetGraceMillis() uint32 {
+	if x != nil {
+		return x.GraceMillis
+	}
+	return 0
 }
 
 type Participant struct {
@@ -1543,7 +1552,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc7\x05\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xea\x05\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1568,7 +1577,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\x12\x1f\n" +
 	"\vvalid_until\x18\x1e \x01(\x04R\n" +
 	"validUntil\x12%\n" +
-	"\x0egroup_versions\x18\x1f \x01(\fR\rgroupVersions\"j\n" +
+	"\x0egroup_versions\x18\x1f \x01(\fR\rgroupVersions\x12!\n" +
+	"\fgrace_millis\x18  \x01(\rR\vgraceMillis\"j\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12#\n" +

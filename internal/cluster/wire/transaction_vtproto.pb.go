@@ -74,6 +74,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.WallClockMillis = m.WallClockMillis
 	r.LeaseMillis = m.LeaseMillis
 	r.ValidUntil = m.ValidUntil
+	r.GraceMillis = m.GraceMillis
 	if rhs := m.Reads; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -674,6 +675,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GraceMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMillis))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.GroupVersions) > 0 {
 		i -= len(m.GroupVersions)
@@ -1966,6 +1974,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.GraceMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GraceMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3055,6 +3066,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				m.GroupVersions = []byte{}
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceMillis", wireType)
+			}
+			m.GraceMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,3 +34,11 @@ func (m *Manager) renewLease(t *transaction) {
 		m.setTimeout(t, min(t.lease.duration, t.lease.maxDeadline-m.Leader.Now()))
 	}
 }
+
+// endGracePeriod lets t time out as if its coordinator had asked for none, so a slow link delays no other server's requests for longer.
+func (m *Manager) endGracePeriod(t *transaction) {
+	if t.gracePeriod > 0 {
+		t.gracePeriod = 0
+		m.Leader.WakeBy(t.deadline)
+	}
+}

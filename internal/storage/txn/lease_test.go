@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -42,9 +43,46 @@ func TestClaimEndsWithItsLeaseOrItsTimeout(t *testing.T) {
 	}
 }
 
+func TestGracePeriodLastsOnlyWhileItsLocksHinderNoRequest(t *testing.T) {
+	const lease, gracePeriod = time.Second, 6 * time.Second
+	read := func(key string) func(*testLeader) {
+		return func(l *testLeader) { l.ClipRead(&kv.ReadRange{Span: kv.Span{Start: []byte(key)}}, unbounded) }
+	}
+	for name, test := range map[string]struct {
+		sendRequest func(*testLeader)
+		isHindered  bool
+	}{
+		"older transaction":   {func(l *testLeader) { l.send(newPrepare(1, withWrites("b"))) }, true},
+		"younger transaction": {func(l *testLeader) { l.send(newPrepare(3, withWrites("b"))) }, true},
+		"reservation":         {func(l *testLeader) { l.reserve(newPrepare(3), "b", time.Second) }, true},
+		"read":                {read("b"), true},
+		"read of records":     {func(l *testLeader) { l.FindRecordLock(unbounded) }, true},
+		"write of other key":  {func(l *testLeader) { l.send(newPrepare(3, withWrites("c"))) }, false},
+		"read of other key":   {read("c"), false},
+	} {
+		for _, requestTime := range []time.Duration{lease / 2, 2 * lease} {
+			l, prepare := newLeftLeader(t), newPrepare(2, withWrites("b"), withRecord(2), withTwoRegions)
+			prepare.LeaseMillis, prepare.TimeoutMillis, prepare.GraceMillis = uint32(lease.Milliseconds()), 3000, uint32(gracePeriod.Milliseconds())
+			l.send(prepare)
+			l.advanceTime(requestTime - time.Millisecond)
+			test.sendRequest(l)
+			expectedEndTime := lease + gracePeriod
+			if test.isHindered {
+				expectedEndTime = max(lease, requestTime)
+			}
+			if expectedEndTime > requestTime {
+				l.advanceTime(expectedEndTime - requestTime)
+			}
+			require.Contains(t, l.byID, prepare.Id.ToKV(), "%s at %v", name, requestTime)
+			l.advanceTime(time.Millisecond)
+			require.NotContains(t, l.byID, prepare.Id.ToKV(), "%s at %v", name, requestTime)
+		}
+	}
+}
+
 func TestRenewalDoesNotDelayRecovery(t *testing.T) {
 	l, prepare := newLeftLeader(t), newPrepare(1, withWrites("b"), withTwoRegions)
-	prepare.LeaseMillis, prepare.TimeoutMillis = 1000, 5000
+	prepare.LeaseMillis, prepare.TimeoutMillis, prepare.GraceMillis = 1000, 5000, 5000
 	l.prepare(200, prepare)
 	l.ReceiveRenewLease(&wire.RenewLease{Id: prepare.Id})
 	l.advanceTime(minRecoveryDelay)

@@ -225,6 +225,12 @@ type Blocker struct {
 	lock *lock
 }
 
+// reportBlocker also ends the grace period of the owner, since a reader that does not wait here waits on its server.
+func (m *Manager) reportBlocker(l *lock) Blocker {
+	m.endGracePeriod(l.owner)
+	return Blocker{l}
+}
+
 // GetOwner returns the transaction that holds the lock.
 func (b Blocker) GetOwner() kv.TransactionID { return b.lock.owner.id }
 
@@ -235,7 +241,7 @@ func (b Blocker) Await(resume func()) { b.lock.waiters = append(b.lock.waiters, 
 // returns false.
 func (m *Manager) VisitLockedKeys(span kv.Span, timestamp kv.Timestamp, visit func(key []byte, blocker Blocker) bool) {
 	visitGroups(m.locks.keys, span, func(entry lockedKey) bool {
-		return entry.mode != heldWrite || !entry.lock.blocks(timestamp) || visit(entry.key, Blocker{entry.lock})
+		return entry.mode != heldWrite || !entry.lock.blocks(timestamp) || visit(entry.key, m.reportBlocker(entry.lock))
 	})
 }
 
@@ -262,7 +268,9 @@ func (m *Manager) ClipRead(read *kv.ReadRange, timestamp kv.Timestamp) (blocker 
 // FindRecordLock returns a lock on a request record that might still commit at or below timestamp.
 func (m *Manager) FindRecordLock(timestamp kv.Timestamp) (blocker Blocker, isFound bool) {
 	m.locks.records.Scan(func(entry lockedKey) bool {
-		blocker, isFound = Blocker{entry.lock}, entry.lock.blocks(timestamp)
+		if isFound = entry.lock.blocks(timestamp); isFound {
+			blocker = m.reportBlocker(entry.lock)
+		}
 		return !isFound
 	})
 	return blocker, isFound

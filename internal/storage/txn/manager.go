@@ -138,7 +138,8 @@ type transaction struct {
 	recovery            *recovery
 	awaitedRegionIDs    []uint64 // whose silence has stalled its recovery, for Config.Memory
 	lease               lease
-	mergeCount          int // of the Manager, when the timestamp was requested
+	gracePeriod         time.Duration // follows deadline before phaseProposed, while its locks have hindered no other request
+	mergeCount          int           // of the Manager, when the timestamp was requested
 }
 
 // NewManager starts a term, whose leader has applied every entry of the earlier ones. Their prepares get their locks
@@ -184,6 +185,11 @@ func (m *Manager) setTimeout(t *transaction, timeout time.Duration) {
 func (m *Manager) startPhase(t *transaction, next phase, stage prometheus.Observer) {
 	stage.Observe((m.Leader.Now() - t.phaseTime).Seconds())
 	t.phase, t.phaseTime, t.loggedCount, t.appliedCount = next, m.Leader.Now(), 0, 0
+}
+
+func (m *Manager) awaitLock(l *lock, resume func()) {
+	m.endGracePeriod(l.owner)
+	l.waiters = append(l.waiters, resume)
 }
 
 func (m *Manager) wakeWaiters(l *lock) {
@@ -232,8 +238,8 @@ func (m *Manager) Tick() {
 	for index := len(m.transactions) - 1; index >= 0; index-- {
 		switch t := m.transactions[index]; {
 		case t.phase == phaseProposed || t.phase == phaseResolving:
-		case now < t.deadline:
-			m.Leader.WakeBy(t.deadline)
+		case now < t.deadline+t.gracePeriod:
+			m.Leader.WakeBy(t.deadline + t.gracePeriod)
 		case t.phase == phasePrepared:
 			m.recoverTransaction(t)
 		case t.phase == phaseLocked:

@@ -116,6 +116,7 @@ func (c *cluster) startAttempt() {
 		term := c.pickLeader(regionID).Term
 		for index, part := range parts {
 			part.Id, part.Term, part.Priority.Timestamp, part.PartIndex, part.PartCount = a.id, term, priority, uint32(index), uint32(len(parts))
+			part.GraceMillis = uint32(nonce%3) * part.TimeoutMillis
 			if len(regionIDs) == 2 && nonce%2 == 0 {
 				withNotices(part)
 			} else if len(regionIDs) == 2 {

@@ -95,7 +95,9 @@ func (m *Manager) startTransaction(prepare *wire.Prepare) *transaction {
 		parts: make([]*lock, min(prepare.PartCount, maxPartCount)), lowerBound: unbounded,
 	}
 	m.byID[t.id] = t
-	m.addTransaction(t, min(time.Duration(prepare.TimeoutMillis)*time.Millisecond, maxTimeout))
+	timeout := min(time.Duration(prepare.TimeoutMillis)*time.Millisecond, maxTimeout)
+	t.gracePeriod = min(time.Duration(prepare.GraceMillis)*time.Millisecond, maxTimeout-timeout)
+	m.addTransaction(t, timeout)
 	m.startLease(t, prepare.LeaseMillis)
 	return t
 }
@@ -194,6 +196,9 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 		if mustDie = other.owner.priority.IsOlder(t.priority); other.isHeld {
 			holder = other
 		}
+		if mustDie {
+			m.endGracePeriod(other.owner)
+		}
 		return !mustDie
 	})
 	// The records come first: a request that committed must never be told that it did not.
@@ -217,7 +222,7 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 		m.refuse(t, m.Memory.newFailure(regionID))
 	case holder != nil:
 		m.locks.put(part, false)
-		holder.waiters = append(holder.waiters, m.startWait(t))
+		m.awaitLock(holder, m.startWait(t))
 	case m.stayingSpan != nil && !region.IsInside(part.prepare, *m.stayingSpan) && !m.blocksSplit(t):
 		m.splitWaiters = append(m.splitWaiters, m.startWait(t))
 	default:
@@ -355,7 +360,7 @@ func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
 		return
 	}
 	m.startPhase(t, phaseProposed, m.Metrics.TimestampSeconds)
-	t.lowerBound = stamp.Timestamp - 1
+	t.lowerBound, t.gracePeriod = stamp.Timestamp-1, 0
 	for _, part := range t.parts {
 		if part.prepare.Timestamp = stamp.Timestamp; t.commitsAlone() {
 			part.prepare.Reads = nil // no later leader needs its locks

@@ -94,7 +94,7 @@ func (m *Manager) tryReserve(claim *lock, reserve *wire.Reserve) {
 		return
 	}
 	if blocker != nil {
-		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(claim, reserve) })
+		m.awaitLock(blocker, func() { m.tryReserve(claim, reserve) })
 		return
 	}
 	t.phase = phaseReserved
