@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/knownissue"
 	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
@@ -52,4 +53,59 @@ func TestRepairOnLongPathsOpensItsWindow(t *testing.T) {
 			}), 12*time.Second)
 		})
 	}
+}
+
+func TestRepairOpensItsWindowAfterItsPathGrowsDuringTheTransfer(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		var delay time.Duration
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			if len(message.GetPeerBatch().GetFragments()) > 0 {
+				delay = 25 * time.Millisecond
+			}
+		})
+		require.Less(t, c.measureRepair(1, func() {
+			delay = 0
+			c.network.AddRule(func(network.Packet) network.Verdict { return network.Verdict{Delay: delay} })
+		}), 8*time.Second)
+	})
+}
+
+// maxAppendsDuration is two thirds of what measureAppendsOnLongPaths takes with the smallest window.
+const maxAppendsDuration = 4 * time.Second
+
+// measureAppendsOnLongPaths returns how long 8 commits of 1 MB take, once the round trips between nodes have grown to 100 ms.
+func (c *testCluster) measureAppendsOnLongPaths(restartsNodes bool) time.Duration {
+	c.write("v", "a")
+	c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
+		if slices.ContainsFunc(packet.Envelope.Messages, func(message *wire.Message) bool { return message.GetPeerBatch() != nil }) {
+			verdict.Delay = 50 * time.Millisecond
+		}
+		return verdict
+	})
+	for index := 0; restartsNodes && index < len(c.nodes); index++ {
+		c.restartNode(index, false)
+	}
+	c.sleep(10 * time.Second)
+	startTime := c.host.Now()
+	for range 8 {
+		c.writeWithoutRecord(strings.Repeat("v", 1_000_000), "a")
+	}
+	return c.host.Now() - startTime
+}
+
+func TestLargeAppendsOnLongPathsOpenTheirWindow(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		require.Less(t, c.measureAppendsOnLongPaths(true), maxAppendsDuration)
+	})
+}
+
+// Without a snapshot, only a restart forgets the shortest round trip. See journal/bugs/append-window-on-long-path.md.
+func TestKnownIssueLargeAppendsStaySlowAfterAPathGrows(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		var violation error
+		if duration := c.measureAppendsOnLongPaths(false); duration >= maxAppendsDuration {
+			violation = fmt.Errorf("the commits took %v, expected less than %v", duration, maxAppendsDuration)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }

@@ -8,3 +8,14 @@
   Limiting the window to twice what has been in flight ended that. The window is also rounded up to whole fragments, since on a long path it grows by less than one in a round trip.
 - **Cost.** The window has to open first. In the simulation, with round trips of 100 ms, 12 MB in 12 regions take 4.1 s instead of 2.7 s, and in one region 6.7 s instead of 5.9 s. The recipient of a repair at 10 Mbit/s may still count as slow meanwhile.
 - **Test.** `TestRepairOnSlowLinksTakesLittleMoreThanItsBytes`, `TestRepairOnLongPathsOpensItsWindow`.
+
+## The window took jitter or a longer path for its queue
+
+- **Found by** two independent tests of that fix.
+- **Symptom.** After a round trip had risen from 0 to 50 ms, a repair took 40 s instead of 11 s, and under writes it did not end in 100 s. With 0 to 60 ms of jitter each way, 50 MB took 78 s instead of 12 s.
+- **Cause.** The window aimed at 20 ms above the shortest round trip since both nodes started. If even an empty link took longer, it stayed at 32 KiB.
+- **Fix.** After a late acknowledgement, at most once a second and once in 20 round trips, a snapshot drains its window and sends one byte. The shorter of the last two such probes is the round trip of its path.
+- **Result,** one run each on real nodes that shared four busy cores: 11 s after the rise, 28 s under writes, 21 s with the jitter. The repairs at 10 and 20 Mbit/s above took 39 and 27 s.
+- **Failed attempts.** A probe that only restarted the minimum left 52 s with the jitter. A probe each second, needed or not, gave 14 s there, but 55 s against 42 s on a steady round trip of 200 ms.
+- **Cost.** A probe idles the link for a round trip. It includes the queues of other streams, so snapshots that share a link queue for up to 20 ms each. A sender to two nodes at 20 Mbit/s then counted as slow once, and the repair ended in 40 s.
+- **Test.** `TestRepairOpensItsWindowAfterItsPathGrowsDuringTheTransfer` took 24 s before, against a bound of 8. No test has jitter.

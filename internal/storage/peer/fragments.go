@@ -28,6 +28,13 @@ const (
 	maxWindowBytes = 16 << 20
 	// The window falls only by a decay, since one late acknowledgement more often comes from a busy process than from a slower link.
 	windowHalfLife = time.Second
+	// Jitter, or a path that has become longer, looks like a queue, and would keep the window closed. So after a late acknowledgement
+	// a snapshot drains its window, and a fragment of probeBytes measures the path. Appends do not, since a probe includes the queues
+	// of other streams on its link, which would then add up to more than minLag.
+	probeBytes = 1
+	// Probes are apart by minProbeInterval, and by probeIntervalFactor round trips.
+	minProbeInterval    = time.Second
+	probeIntervalFactor = 20
 	// fragmentTimeout is the time without an acknowledgement after which the fragments in flight count as lost.
 	fragmentTimeout = downTicks * TickInterval
 	// maxStreamBytes bounds the appends that wait for one peer, and the size of one. Raft repeats those that are dropped.
@@ -49,6 +56,11 @@ type outgoingStream struct {
 	// windowBytes is the result of getWindow at windowTime.
 	windowBytes float64
 	windowTime  time.Duration
+	// isProbing lasts from a late acknowledgement until that of its probe.
+	isProbing     bool
+	nextProbeTime time.Duration
+	// probeRoundTrips are those of the last probes, or 0. The shorter one counts, so a pause of a process opens no window.
+	probeRoundTrips [2]time.Duration
 }
 
 type queuedAppend struct {
@@ -65,6 +77,7 @@ type sentFragment struct {
 	windowByteCount int
 	sendTime        time.Duration
 	isSnapshotChunk bool
+	isProbe         bool
 }
 
 // incomingStream assembles the append whose fragments are arriving.
@@ -139,12 +152,23 @@ func (t *Table) sendFragments(p *Peer) {
 	}
 	for s.appends.GetLength() > 0 {
 		fragmentBytes, windowBytes := t.config.FragmentBytes, int(s.getWindow(now))
-		if s.appends.GetFirst().chunk != nil {
+		minWindowBytes, isChunk := minWindowCount*fragmentBytes, s.appends.GetFirst().chunk != nil
+		// On a long path, the window grows by less than a fragment in a round trip.
+		if isChunk || p.roundTrips.shortest > maxQueueDelay {
 			fragmentBytes = max(1, fragmentBytes/chunkFragmentDivisor)
-			windowBytes += fragmentBytes - 1 // on a long path, the window grows by less than a fragment in a round trip
+			if windowBytes += fragmentBytes - 1; isChunk {
+				minWindowBytes = minWindowCount * fragmentBytes
+			}
 		}
-		if s.inFlightByteCount+fragmentBytes > max(minWindowCount*fragmentBytes, windowBytes) {
+		if s.inFlightByteCount+fragmentBytes > max(minWindowBytes, windowBytes) {
 			return
+		}
+		isProbe := isChunk && s.isProbing
+		if isProbe {
+			if s.inFlightByteCount > 0 {
+				return
+			}
+			fragmentBytes = probeBytes
 		}
 		if count := len(p.outbox); count > 0 && len(p.outbox[count-1].RaftMessages) > 0 {
 			p.outboxByteCount = maxBatchBytes // the recipient handles the fragments of a batch first
@@ -153,7 +177,7 @@ func (t *Table) sendFragments(p *Peer) {
 		p.lastFragmentSequence++
 		fragment.Sequence = p.lastFragmentSequence
 		s.inFlightByteCount += len(fragment.Data)
-		s.inFlight.Push(sentFragment{fragment.Sequence, len(fragment.Data), s.inFlightByteCount, now, fragment.IsSnapshotChunk})
+		s.inFlight.Push(sentFragment{fragment.Sequence, len(fragment.Data), s.inFlightByteCount, now, fragment.IsSnapshotChunk, isProbe})
 		batch := t.getOutbox(p, len(fragment.Data))
 		batch.Fragments = append(batch.Fragments, fragment)
 	}
@@ -164,9 +188,15 @@ func (s *outgoingStream) receiveFragmentAck(sequence uint64, now, baseRoundTrip 
 	for s.inFlight.GetLength() > 0 && s.inFlight.GetFirst().sequence <= sequence {
 		sent := s.inFlight.Pop()
 		roundTrip := float64(max(now-sent.sendTime, time.Microsecond))
+		if sent.isProbe {
+			s.isProbing, s.nextProbeTime = false, now+max(minProbeInterval, probeIntervalFactor*baseRoundTrip)
+			s.probeRoundTrips = [...]time.Duration{s.probeRoundTrips[1], now - sent.sendTime}
+		}
 		growth := float64(baseRoundTrip+maxQueueDelay) / roundTrip
 		if sent.isSnapshotChunk { // the link is idle before each chunk, and a shaper then passes a burst
-			growth = min(float64(baseRoundTrip+maxChunkQueueDelay)/roundTrip, maxChunkWindowGrowth)
+			s.isProbing = s.isProbing || now >= s.nextProbeTime && now-sent.sendTime > baseRoundTrip+maxChunkQueueDelay
+			pathRoundTrip := max(baseRoundTrip, slices.Min(s.probeRoundTrips[:]))
+			growth = min(float64(pathRoundTrip+maxChunkQueueDelay)/roundTrip, maxChunkWindowGrowth)
 		}
 		sampleBytes := float64(sent.windowByteCount) * growth
 		s.windowBytes, s.windowTime = min(maxWindowBytes, max(s.getWindow(now), sampleBytes)), now

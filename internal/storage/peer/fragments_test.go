@@ -73,7 +73,7 @@ func TestWindowHoldsWhatALinkCarriesInItsRoundTripAndTheQueueDelay(t *testing.T)
 	const baseRoundTrip, timePerByte, byteCount = 60 * time.Millisecond, 100 * time.Nanosecond, 1_000_000
 	var s outgoingStream
 	acknowledge := func(sendTime, roundTrip time.Duration) float64 {
-		s.inFlight.Push(sentFragment{1, DefaultFragmentBytes, byteCount, sendTime, false})
+		s.inFlight.Push(sentFragment{1, DefaultFragmentBytes, byteCount, sendTime, false, false})
 		s.receiveFragmentAck(1, sendTime+roundTrip, baseRoundTrip)
 		return s.getWindow(sendTime + roundTrip)
 	}
