@@ -3,6 +3,8 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // actionRequest is an HTTP request that has no answer yet.
@@ -92,6 +95,48 @@ func TestHeartbeatsKeepAnActionAfterAnotherServerBehindItsLoadBalancerFallsSilen
 			require.NoError(m.t, <-done)
 		})
 	}
+}
+
+// A buffering proxy delivers the heartbeats of a healthy server only with its answer. See journal/bugs/action-waits-for-silent-server.md.
+func TestKnownIssueSilentServerEndsActionsWhoseHeartbeatsAreBuffered(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		requests, done := m.startAction()
+		request := <-requests // which the load balancer has sent to healthyServer
+		silentServer, healthyServer := m.servers[testURLs[0]], m.servers[testURLs[1]]
+		silentServer.delay, silentServer.replacement = time.Minute, healthyServer
+		m.advanceTime(15 * time.Second)
+		require.Len(m.t, healthyServer.sockets, 1)
+		if len(requests) == 0 {
+			request.sendValue(m.t)
+		} else { // the action has started, so its repeated request gets no result
+			const body = `{"error":{"code":"outcome_unknown","message":"the action has started"}}`
+			_, err := fmt.Fprintf((<-requests).socket, "HTTP/1.1 500 Internal Server Error\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			require.NoError(m.t, err)
+		}
+		violation := <-done
+		knownissue.ExpectFailure(m.t, violation)
+		require.ErrorContains(m.t, violation, "outcome_unknown")
+	})
+}
+
+// Only a silence of the socket's server starts the timeout of an action.
+func TestKnownIssueActionOnAnotherSilentServerWaitsForTheProxy(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs[:1]})
+		requests, done := m.startAction()
+		request := <-requests // which the load balancer has sent to another server
+		request.sendText(m.t, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n ")
+		m.advanceTime(time.Minute)
+		var violation error
+		if len(requests) == 0 {
+			violation = errors.New("the request was not repeated within a minute of its last heartbeat")
+		}
+		require.NoError(m.t, request.socket.Close()) // the timeout of the proxy
+		(<-requests).sendValue(m.t)
+		require.NoError(m.t, <-done)
+		knownissue.ExpectFailure(m.t, violation)
+	})
 }
 
 func TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove(t *testing.T) {

@@ -224,3 +224,14 @@ A model that wrote neither d7225d9b nor 9623f1b5 compared their tests with the p
 | `TestKnownIssueValidFilterThatEqualsAMistakeIsRefused` | 15 cases became assertions with the same results, and its two controls with other arguments were removed | Was weaker: nothing ran those two filters, or showed that a refusal depends on the data. **Restored:** both are ordinary cases, and two of the remaining refusals have a control |
 | `TestOversizedHeapWaitsOnlyWhileAnotherLargeHeapExists` | It replaces an expected failure | Stricter: the same heap must end within 10 ms instead of 250, on virtual time. The error may now be wrapped. Three cases fail if the wait is always taken, and two if other heaps are ignored |
 | `TestDroppedTimerIsLoggedOnceForRepeatedRuns` | New | Its four cases with a warning fail without that warning, and also without its rate limit |
+
+## The large call and the heartbeats of actions
+
+A model that wrote neither a6d18b2d nor 2e70202b compared their tests with the predecessors.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRefusalIsFinalOnlyIfWaitingCannotHelp` | A subscription beside a full request gets `overloaded`, not `limit_exceeded` | The old assertion contradicted the test's name, since the request ends. As strict: the final refusal is now asserted beside subscriptions. It fails if that refusal is always final, and if it never is |
+| `TestLargeCallFitsBesideLargeSubscriptions` | It replaces an expected failure | Stricter: the same call beside the same subscriptions must get its reply, also in two frames with updates between them |
+| `TestHeartbeatsKeepAnActionAfterAnotherServerBehindItsLoadBalancerFallsSilent` | It replaces an expected failure, and its server sends heartbeats | It fails if bytes do not restart the timeout, and without a timeout. But it was weaker: the old case without heartbeats still fails, and nothing ran it. **Restored** as `TestKnownIssueSilentServerEndsActionsWhoseHeartbeatsAreBuffered` |
+| The mock of `fetch` in `actions.test.ts` | Its value omits the query of the URL | As strict: host and path are still compared, and a new case asserts the whole URL. That case fails without the parameter, and if bytes do not restart the timeout |

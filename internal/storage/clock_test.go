@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
@@ -199,6 +200,31 @@ func TestOutageWithoutAClockStepRecordsNoSkip(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An oracle of 7038974d sends no measurement, and after a pause it answers with a stamp from before that.
+func TestKnownIssueOutageDuringAnUpgradeIsRecordedAsAClockStep(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(3 * time.Second)
+		oracleIndex, staleTimestamp := c.findOracleIndex(), c.getStamp().Timestamp
+		c.nodes[oracleIndex].Kill()
+		otherIndexes := []int{(oracleIndex + 1) % 3, (oracleIndex + 2) % 3}
+		for _, nodeIndex := range otherIndexes {
+			c.nodes[nodeIndex].Kill()
+		}
+		c.sleep(13 * time.Second)
+		c.measuredTime = peer.Measurement{Time: staleTimestamp} // as after that answer
+		for _, nodeIndex := range otherIndexes {
+			c.restartNode(nodeIndex, false)
+		}
+		c.sleep(5 * time.Second)
+		require.Less(t, c.getTimeError().Abs(), 2*time.Second)
+		var violation error
+		if skippedTo := c.client.GetSkippedTo(); skippedTo != 0 {
+			violation = fmt.Errorf("a skip to %d is recorded, although no clock has stepped", skippedTo)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }
 
 func TestCorrectedStepLeavesTheGuardIntact(t *testing.T) {

@@ -32,4 +32,9 @@ With `?heartbeats=true`, the server writes a space every 2 s before the JSON, an
 behave as before. Behind HAProxy and nginx as documented, with one of two servers paused, 8 of 16 actions of 25 s returned their value, which is the healthy server's share; with servers of 7038974d behind HAProxy, 2 did.
 The cost is that an error after the first space has the status 200. Rejected: letting a repeated request await the first one's result, which needs a commit for the result of each action.
 
+**Open.** Where heartbeats are hidden, the silence still ends an action on a healthy server: `TestKnownIssueSilentServerEndsActionsWhoseHeartbeatsAreBuffered`, and a case in `actions.test.ts`. The client then has no sign
+of which server runs it, so only the stored result would help.
+And if only the action's server is paused, the call waits for the proxy: 182 s behind HAProxy as documented, in an independent test. `TestKnownIssueActionOnAnotherSilentServerWaitsForTheProxy` shows it.
+A timeout from the first heartbeat on was weighed, and not built. It misses a pause in the first 2 s, and would lose the result of a healthy action behind a proxy that passes the first bytes and buffers the rest.
+
 **Tests.** `TestLongActionSendsHeartbeatsOnRequest`, `TestHeartbeatsKeepAnActionAfterAnotherServerBehindItsLoadBalancerFallsSilent`, `TestActionIsRepeatedAfterItsServerFallsSilent`, `TestActionKeepsItsAnswerAcrossAShortSilenceOrAMove`, `TestActionIsRepeatedAfterAServerThatTheClientHasLeftFails`, and their counterparts in `actions.test.ts`.

@@ -8,3 +8,5 @@
 - **Failed attempts.** With jobs that compute for about 200 ms, the count alone gave 0.5 commits a second, since first runs took the processors from the job that had the turn. Ending each wait at half the timeout gave 0.2. Counting the computation gave 5.
 - **Cost.** Jobs of the same function on other rows wait in that backlog too. 20,000 jobs on 30 rows took 15 and 17 s, against 15 and 18 s before.
 - **Test.** `TestBurstOfJobsOnOneRowKeepsItsRateAndDelaysNoOtherFunction`.
+- **Open.** An independent test measured that cost: behind 1,500 jobs on one row, a job on its own row waited 2.7 to 4.0 s. The row of a job is unknown until it has run, so passing the backlog means running all of it,
+  which is the collapse above. `TestKnownIssueBurstOnOneRowDelaysItsFunctionOnOtherRows` shows it.

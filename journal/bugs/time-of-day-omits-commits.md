@@ -29,3 +29,11 @@
 - **No fix is possible** for a correction that no monotonic clock sees: a slew changes that clock too, and a [reboot of all storage machines](step-during-stop-is-followed.md) ends it. A time of day is only as exact as the storage clocks.
   Steps of up to 10 s stay unrecorded on purpose: the quorum's clock moves by the voters' skew whenever one fails, which would refuse all earlier times.
 - **Test.** `TestLateCorrectionOfSlowClocksIsRecorded`, `TestSkipCoversAllTimestampsOfALead`, `TestOutageWithoutAClockStepRecordsNoSkip`. With four real nodes, 12 pauses, stops and reboots of 13 s left an earlier time of day accepted.
+
+## An outage during an upgrade counts as a step (open)
+
+- **Found by** an independent test of that fix. An oracle of 7038974d was paused for 13 s, while the other two nodes were upgraded. In 2 of 4 runs, `--at` then refused all earlier times of day.
+- **Cause,** from the code. The old oracle resumes, and answers with a stamp from before its pause. It sends no measurement, so the new nodes take that stamp for the present, and the 13 s for a step.
+- **Rejected, by argument.** Ignoring a measurement that no current stamp has confirmed. The nodes cannot tell a stale stamp from a fresh one before a real step, and an unrecorded step gives a wrong export instead of a refusal.
+  Nodes that reboot in turn while a step awaits its confirmation also have only such measurements, and would follow it.
+- **Test.** `TestKnownIssueOutageDuringAnUpgradeIsRecordedAsAClockStep` starts the nodes with such a measurement.

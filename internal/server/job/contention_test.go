@@ -24,6 +24,7 @@ import (
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 type counter struct {
@@ -179,6 +180,10 @@ func newBurstApp(runTime time.Duration) *readset.App {
 	}
 	readset.Mutation(app, "burst:add", add)
 	readset.Mutation(app, "burst:addOther", add)
+	readset.Mutation(app, "burst:scheduleOne", func(ctx *readset.MutationContext, row counter) (bool, error) {
+		_, err := ctx.RunAfter(2*time.Second, "burst:add", row)
+		return true, err
+	})
 	readset.Query(app, "burst:get", func(ctx *readset.QueryContext, row counter) (int, error) {
 		stored, err := counters.Get(ctx, row.ID)
 		return cmp.Or(stored, &row).JobCount, err
@@ -195,23 +200,30 @@ func newBurstApp(runTime time.Duration) *readset.App {
 	return app
 }
 
+// startBurstApp returns once each row has had one job, since the first runs of a function start one at a time.
+func startBurstApp(t *testing.T, commitDelay, runTime time.Duration) (_ *catalogtest.Node, stop func()) {
+	store := slowCommitStore{startStorageNode(t), commitDelay}
+	node := catalogtest.StartApp(t, store, newBurstApp(runTime))
+	runner := job.NewRunner(job.Config{Pool: newPool(t, store), Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { runner.Run(ctx) })
+	node.MustCall(t, "burst:schedule", `{"id":0,"jobCount":1}`)
+	time.Sleep(5 * time.Second)
+	return node, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
 func TestBurstOfJobsOnOneRowKeepsItsRateAndDelaysNoOtherFunction(t *testing.T) {
 	for _, test := range []struct {
 		jobCount             int
 		commitDelay, runTime time.Duration
 	}{{jobCount: 900, commitDelay: 40 * time.Millisecond}, {jobCount: 300, runTime: 150 * time.Millisecond}} {
 		synctest.Test(t, func(t *testing.T) {
-			store := slowCommitStore{startStorageNode(t), test.commitDelay}
-			node := catalogtest.StartApp(t, store, newBurstApp(test.runTime))
-			runner := job.NewRunner(job.Config{Pool: newPool(t, store), Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
-			ctx, cancel := context.WithCancel(t.Context())
-			var running sync.WaitGroup
-			defer running.Wait()
-			defer cancel()
-			running.Go(func() { runner.Run(ctx) })
-
-			node.MustCall(t, "burst:schedule", `{"id":0,"jobCount":1}`) // the first runs of a function start one at a time
-			time.Sleep(5 * time.Second)
+			node, stop := startBurstApp(t, test.commitDelay, test.runTime)
+			defer stop()
 			node.MustCall(t, "burst:schedule", fmt.Sprintf(`{"id":0,"jobCount":%d}`, test.jobCount))
 			time.Sleep(3500 * time.Millisecond)
 			require.Equal(t, "2", node.MustCall(t, "burst:get", `{"id":1,"jobCount":0}`))
@@ -219,4 +231,22 @@ func TestBurstOfJobsOnOneRowKeepsItsRateAndDelaysNoOtherFunction(t *testing.T) {
 			require.Equal(t, fmt.Sprint(1+test.jobCount), node.MustCall(t, "burst:get", `{"id":0,"jobCount":0}`))
 		})
 	}
+}
+
+// The backlog of a function is in order, and the row of a job is unknown until it has run.
+func TestKnownIssueBurstOnOneRowDelaysItsFunctionOnOtherRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, stop := startBurstApp(t, 40*time.Millisecond, 0)
+		defer stop()
+		node.MustCall(t, "burst:schedule", `{"id":0,"jobCount":900}`)
+		node.MustCall(t, "burst:scheduleOne", `{"id":2,"jobCount":1}`)
+		time.Sleep(4 * time.Second)
+		var violation error
+		if count := node.MustCall(t, "burst:get", `{"id":2,"jobCount":0}`); count != "1" {
+			violation = fmt.Errorf("2 s after its job was due, row 2 has the count %s, expected 1", count)
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, "1", node.MustCall(t, "burst:get", `{"id":2,"jobCount":0}`))
+		knownissue.ExpectFailure(t, violation)
+	})
 }

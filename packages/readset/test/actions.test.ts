@@ -88,6 +88,22 @@ for (const isAnswered of [true, false]) {
   });
 }
 
+// A buffering proxy or React Native delivers the heartbeats of a healthy server only with its answer.
+test("known issue, expected to fail: without heartbeats, a silence ends an action on another server", async (t) => {
+  const { simulation, requests, reply } = await startActionInSimulation(t);
+  const outcome = reply.then(
+    () => "value",
+    (error: { code: string }) => error.code,
+  );
+  simulation.silentSocketCount = 1;
+  await simulation.advanceTime(25_000);
+  requests[0]!.sendValue();
+  const sendBytes = requests[1]?.startBody(); // the action has started, so a repeated request gets no result
+  sendBytes?.(Buffer.from(`{"error":{"code":"outcome_unknown","message":"the action has started"}}`));
+  sendBytes?.(null);
+  assert.equal(await outcome, "outcome_unknown", 'the fix must make this "value"');
+});
+
 test("an action reads a response that has no stream", async (t) => {
   t.mock.method(globalThis, "fetch", () => Promise.resolve({ ok: true, json: () => Promise.resolve({ value: 1 }) }));
   const findTarget = () => ({ url: "http://server.invalid", token: "", timeMs: 1, server: new ActionServer() });
