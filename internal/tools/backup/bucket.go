@@ -96,6 +96,9 @@ func findCredentials() (keys *credentials.Credentials, source string, _ error) {
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
+// errUploadInDoubt marks a failed upload that the service has not refused, so its file may appear later.
+var errUploadInDoubt = errors.New("the upload may still take effect")
+
 func (b *bucket) createFile(ctx context.Context, name string, contents []byte) error {
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
 	options.SetMatchETagExcept("*")
@@ -103,7 +106,10 @@ func (b *bucket) createFile(ctx context.Context, name string, contents []byte) e
 		_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(contents), int64(len(contents)), options)
 		return err
 	})
-	if getS3Response(err).Code != minio.PreconditionFailed {
+	switch response := getS3Response(err); {
+	case err != nil && response.StatusCode == 0, response.StatusCode >= http.StatusInternalServerError && response.StatusCode != http.StatusInsufficientStorage:
+		return fmt.Errorf("%w; %w", err, errUploadInDoubt)
+	case response.Code != minio.PreconditionFailed:
 		return b.explainDenial(err, "s3:PutObject")
 	}
 	// The repetition of a request whose response was lost meets its own object.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -271,6 +272,39 @@ func TestFullLocationLosesItsExpiredFilesAndFailedAttempts(t *testing.T) {
 	require.Equal(t, []kv.Timestamp{newest}, b.listArchive().fullTimestamps)
 	for name, timestamp := range b.listArchive().lastTimestamps {
 		require.Equal(t, newest, timestamp, name)
+	}
+}
+
+// splitLocation uploads its manifests to another location.
+type splitLocation struct {
+	Location
+	manifests Location
+}
+
+func (s splitLocation) createFile(ctx context.Context, name string, contents []byte) error {
+	if strings.HasSuffix(name, manifestName) {
+		return s.manifests.createFile(ctx, name, contents)
+	}
+	return s.Location.createFile(ctx, name, contents)
+}
+
+func TestFailedFullBackupKeepsItsChunksOnlyIfItsManifestMayStillArrive(t *testing.T) {
+	source := startEmptyCluster(t)
+	commitPairs(t, source, newRow("v"))
+	for name, test := range map[string]struct {
+		respond     http.HandlerFunc
+		timeout     time.Duration
+		keepsChunks bool
+	}{
+		"no response":     {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, 100 * time.Millisecond, true},
+		"gateway timeout": {writeS3Error(http.StatusGatewayTimeout, "GatewayTimeout"), 100 * time.Millisecond, true},
+		"denial":          {writeS3Error(http.StatusForbidden, "AccessDenied"), time.Minute, false},
+	} {
+		b := startSteppedBackup(t, source, directory(t.TempDir()))
+		previous := b.listArchive().lastTimestamps
+		b.location = splitLocation{b.location, newMockBucket(t, test.timeout, test.respond)}
+		require.Error(t, b.takeFullBackup(t.Context()), name)
+		require.Equal(t, test.keepsChunks, len(b.listArchive().lastTimestamps) > len(previous), name)
 	}
 }
 

@@ -196,6 +196,9 @@ func (b *continuousBackup) takeFullBackup(ctx context.Context) error {
 		b.Logger.Info("a full backup has finished", "timestamp", mark.Timestamp, "omitted_variables", manifest.ListOmittedVariables(b.VariablesKey))
 		return nil
 	}
+	if manifest != nil && errors.Is(err, errUploadInDoubt) { // a late manifest needs its chunks, which expire like any others
+		return err
+	}
 	files, listErr := listArchive(ctx, b.location)
 	if listErr != nil || ctx.Err() != nil {
 		return err
