@@ -7,11 +7,19 @@ import (
 	"github.com/readset/readset/internal/server/ratelimit"
 )
 
+// getRateLimit returns the limit that applies to the request, or nil.
+func (i *invocation) getRateLimit() *function.RateLimit {
+	if i.request.IsAdmin {
+		return nil
+	}
+	return function.GetRateLimit(i.callee)
+}
+
 // runCallee charges the caller's rate limit, if there is one, and runs the function. The charge is then a write of every outcome.
 func (i *invocation) runCallee(call *function.Call, at kv.Stamp) (function.Outcome, error) {
-	limit := function.GetRateLimit(i.callee)
+	limit := i.getRateLimit()
 	i.isCharged = false
-	if limit == nil || i.request.IsAdmin {
+	if limit == nil {
 		return i.measureRun(call, at)
 	}
 	charge, err := ratelimit.Charge(call.Snapshot, i.request.Function, limit, i.request.Caller)

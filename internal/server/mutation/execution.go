@@ -52,7 +52,8 @@ func (e *execution) RunJob(w *batch.Worker) {
 	needsFreshStamp := !isResolved
 	if isResolved {
 		class := e.executor.getClass(e.request.Function)
-		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load())
+		// A charge has the time of its snapshot, so an older one would refill the allowance early.
+		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load()) || e.getRateLimit() != nil
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
 	e.permit = w.AcquirePermit()

@@ -3,6 +3,7 @@ package mutation
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,5 +30,22 @@ func TestMutationFailsWhileAnUnconfirmedStepCouldChangeIt(t *testing.T) {
 		f.requireValue(t, newRequest("past", "a"), "true")
 		f.requireValue(t, newRequest("far", "a"), "false")
 		f.requireValue(t, newRequest("increment", "a"), "1")
+	})
+}
+
+// The store of the fixture issues no stamp by itself, as during an outage.
+func TestRateLimitDoesNotRefillByTheAgeOfTheNewestStamp(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		limit := &function.RateLimit{Count: 5, Period: 5 * time.Second}
+		limited := &functiontest.Function{IsMutation: true, Body: func(*function.Call) (function.Outcome, error) {
+			return function.Outcome{Value: []byte("true")}, nil
+		}}
+		limited.RateLimit = limit
+		f.catalog.SetProgram(0, functiontest.Program{"limited": limited})
+		time.Sleep(limit.Period)
+		for range limit.Count {
+			f.requireValue(t, newRequest("limited", ""), "true")
+		}
+		f.requireFailure(t, newRequest("limited", ""), errorcode.RateLimited)
 	})
 }
