@@ -237,6 +237,35 @@ func TestConstantThatEqualsTheNameOfAFieldIsAccepted(t *testing.T) {
 	})
 }
 
+func TestExpressionWithinATryBlockSelectsItsRows(t *testing.T) {
+	const valid, invalid = `q.eq(q.field("depot"), JSON.parse('"north"'))`, `q.eq(q.field("depot"), JSON.parse(value))`
+	checkSelections(t, [][2]string{
+		{`filter((q) => { try { return ` + valid + ` } catch { return true } })`, `"ab"`},
+		{`filter((q) => { try { return ` + valid + ` } catch (error) { return false } })`, `"ab"`},
+		{`filter((q) => { try { return ` + valid + ` } catch { throw new Error("invalid text") } })`, `"ab"`},
+		{`filter((q) => { let north; try { north = ` + valid + ` } finally { return north ?? true } })`, `"ab"`},
+		{`filter((q) => { const attempt = (build) => { try { return build(q) } catch {} }; return attempt(isNorth) ?? true })`, `"ab"`},
+		{`filter((q) => { try { return ` + invalid + ` } catch { return true } })`, `"abc"`},
+		{`filter((q) => { try { return ` + invalid + ` } catch { return false } })`, `""`},
+		{`filter((q) => { try { return ` + invalid + ` } catch { return isCheap(q) } })`, `"ac"`},
+		{`filter((q) => { try { return q.field("depot") === "north" } catch { return true } })`, "cannot read q.field()"},
+		{`filter((row) => { try { return row.truck.startsWith("t") } catch { return row.id === "c" } })`, `"bc"`},
+		{`filter((row) => { try { return (row.truck ?? 0).startsWith("t") } catch { return row.id === "a" } })`, `"ab"`},
+		{`filter(((count) => (row) => { count++; try { return row.truck.length > 5 } catch { return count === 3 } })(0))`, `"c"`},
+	})
+}
+
+func TestPredicateMayReturnABooleanAfterBuildingACondition(t *testing.T) {
+	checkSelections(t, [][2]string{
+		{`filter((q) => { const north = isNorth(q); return yes ? true : north })`, `"abc"`},
+		{`filter((q) => { const north = isNorth(q); return yes ? false : north })`, `""`},
+		{`filter((q) => ({ depot: isNorth(q) })[value] ?? true)`, `"abc"`},
+		{`filter((q) => !isNorth(q))`, "cannot read a condition"},
+		{`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return by.a && !by.b })`, "cannot read a condition"},
+		{`filter((q) => [isNorth(q), isCheap(q)].every(Boolean))`, "cannot read a condition"},
+	})
+}
+
 func TestOperandThatNoRowCanHoldFailsTheRun(t *testing.T) {
 	checkSelections(t, [][2]string{
 		{`filter((q) => q.gt(q.field("rate"), BigInt("2")))`, "cannot compare a bigint"},

@@ -75,6 +75,9 @@ func (i *instance) newHost() quickjs.Value {
 	add("refuse", 1, i.refuseWithMessage)
 	add("checkFieldPath", 2, i.checkFieldPath)
 	add("classifyConstant", 2, i.classifyConstant)
+	add("getCaughtCallErrorCount", 0, func([]quickjs.Value) (quickjs.Value, error) {
+		return quickjs.NewNumber(float64(i.vm.GetCaughtCallErrorCount())), nil
+	})
 	add("findMembers", 3, i.findMembers)
 	add("importWebModule", 1, i.importWebModule)
 	add("parseUrl", 2, i.parseURL)

@@ -100,6 +100,9 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	if a.supportsBigInt && slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
 	}
+	if a.operands != nil && a.hasOpcode[engine.EOP_catch] {
+		a.rewriteFunction(insertCatchHooks)
+	}
 }
 
 // isOwnNameRedeclared reports whether a function expression has an argument or a variable of scope 0 with its own name.

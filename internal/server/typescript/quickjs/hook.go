@@ -18,7 +18,7 @@ func (vm *VM) installHook() {
 }
 
 // emitHookCall passes the top operandCount values of the stack, 1 or 2, then names, whose references it takes over, and last
-// operation: a literalOperation, the opcode of a comparison, or an OperandUse plus firstOperandOperation.
+// operation: a literalOperation, the opcode of a comparison or of emitInspection, or an OperandUse plus firstOperandOperation.
 func (a *assembler) emitHookCall(operation uint32, operandCount int, names ...engine.TJSAtom) {
 	a.emitVariableAccess(engine.EOP_scope_get_var, hookKey, 0)
 	a.emit([...]byte{1: engine.EOP_swap, 2: engine.EOP_rot3r}[operandCount])
@@ -29,12 +29,23 @@ func (a *assembler) emitHookCall(operation uint32, operandCount int, names ...en
 	a.emitWithOperand(engine.EOP_call, uint32(operandCount+len(names)+1))
 }
 
+// emitInspection passes the top of the stack, which stays there, on behalf of an instruction with opcode.
+func (a *assembler) emitInspection(opcode uint32) {
+	a.emit(engine.EOP_dup)
+	a.emitHookCall(opcode, 1)
+	a.emit(engine.EOP_drop)
+}
+
 func callHook(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, argumentCount int32, address uintptr, _ int32) engine.TJSValue {
 	arguments := getSlice[Value](address, int(argumentCount))
 	operation := uint32(arguments[argumentCount-1].bits)
 	if operation >= firstOperandOperation {
 		result, err := getVM(context).checkOperands(OperandUse(operation-firstOperandOperation), arguments[:2])
 		return convertHostResult(tls, context, result, err)
+	}
+	if operation == engine.EOP_catch {
+		getVM(context).recordCaughtException(arguments[0])
+		return Undefined.toEngine()
 	}
 	if operation >= engine.EOP_lt {
 		return compareValues(tls, context, arguments, engine.TOPCodeEnum(operation))

@@ -84,6 +84,8 @@ type VM struct {
 	textChunk     strings.Builder // backs the results of GetString
 	// rejections holds the rejected promises of this run that had no handler at the time.
 	rejections []Value
+
+	caughtCallErrorCount int
 }
 
 // resources is the memory of a VM that the Go collector does not manage.

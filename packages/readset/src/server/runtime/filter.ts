@@ -1,5 +1,5 @@
 import { ExpressionBuild, RowExpression, type FieldPaths, type Predicate } from "./expression.js";
-import type { RowFilter } from "./host.js";
+import type { Host, RowFilter } from "./host.js";
 import { refuseFieldOperator, refuseTestedCondition } from "./operands.js";
 
 /** The distinct values of unused fields that are probed. A valid predicate may have such a field, and a probe of each row slows a scan tenfold. */
@@ -22,11 +22,35 @@ function dependsOnUnused(
   return probe.formatOperands() !== build.formatOperands();
 }
 
-function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unknown) => unknown) | undefined {
+function throwMissingCondition(): never {
+  throw new TypeError("the predicate of filter() used its builder, but threw or returned no condition");
+}
+
+/** Returns undefined if `predicate` does not use a FilterBuilder, or gives no condition and has not caught an error. */
+function compileExpression(
+  predicate: Predicate,
+  paths: FieldPaths,
+  hasCaught: boolean,
+): ((row: unknown) => unknown) | undefined {
   const build = new ExpressionBuild(paths);
-  const expression = build.callPredicate(predicate);
-  if (!(expression instanceof RowExpression)) return undefined;
+  const result = build.callPredicate(predicate);
   const { expressions, pathChecks } = build;
+  if (!(result instanceof RowExpression)) {
+    if (expressions.length === 0) return undefined;
+    // An unused field may have given the boolean, as in includes(q.field(...)), unless an exception has ended its condition.
+    const isConstant =
+      typeof result === "boolean" && (hasCaught || expressions.every(({ isField, isUsed }) => isUsed || !isField));
+    if (!isConstant) return hasCaught ? throwMissingCondition : undefined;
+    // `a && !b` is false both if all conditions are true and if all are false, so each is also probed alone.
+    for (const { expressionIndex, isUsed } of expressions) {
+      if (
+        !isUsed &&
+        dependsOnUnused(predicate, build, (unused) => unused.expressionIndex !== expressionIndex && unused)
+      )
+        refuseTestedCondition();
+    }
+  }
+  const expression = result instanceof RowExpression ? result : { evaluate: () => result };
   if (expressions.some(({ isUsed }) => !isUsed) && dependsOnUnused(predicate, build, () => false))
     refuseTestedCondition();
   if (pathChecks.length > 0 && !expressions.some(({ isField }) => isField)) {
@@ -58,21 +82,28 @@ function compileExpression(predicate: Predicate, paths: FieldPaths): ((row: unkn
 
 /**
  * Accepts both forms of `Query.filter`. The predicate gets a row first: one that expects a
- * FilterBuilder fails at once, having done nothing, and is then given one.
+ * FilterBuilder fails at once, having done nothing, and is then given one. So is one that catches that failure.
  */
-export function compileFilter(predicate: Predicate, paths: FieldPaths): RowFilter {
+export function compileFilter(predicate: Predicate, host: Host, paths: FieldPaths): RowFilter {
   if (typeof predicate !== "function") throw new TypeError("filter() takes a function");
-  let evaluateRow: ((row: unknown) => unknown) | undefined;
-  return (row) => {
+  let evaluateRow: (row: unknown) => unknown = (row) => {
+    const previousCount = host.getCaughtCallErrorCount();
     let result: unknown;
+    let failure: { error: unknown } | undefined;
     try {
-      result = evaluateRow ? evaluateRow(row) : predicate(row);
+      result = predicate(row);
     } catch (error) {
-      if (evaluateRow || !(error instanceof TypeError)) throw error;
-      evaluateRow = compileExpression(predicate, paths);
-      if (!evaluateRow) throw error;
-      result = evaluateRow(row);
+      failure = { error };
     }
+    const hasCaught = host.getCaughtCallErrorCount() > previousCount;
+    const mayExpectBuilder = hasCaught || failure?.error instanceof TypeError;
+    const compiled = mayExpectBuilder ? compileExpression(predicate, paths, hasCaught) : undefined;
+    if (failure && (!compiled || compiled === throwMissingCondition)) throw failure.error;
+    evaluateRow = compiled ?? predicate;
+    return compiled ? compiled(row) : result;
+  };
+  return (row) => {
+    const result = evaluateRow(row);
     if (result instanceof Promise) throw new TypeError("the predicate of filter() cannot be async");
     return Boolean(result);
   };

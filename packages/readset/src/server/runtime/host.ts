@@ -27,6 +27,8 @@ export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost, WebHost
    * path of a field of `table`. The result is "doubtful" if it may also be data that happens to equal such a path.
    */
   classifyConstant(table: string, text: string): "path" | "doubtful" | undefined;
+  /** Increases whenever a `catch` or `finally` block of the app receives the error "not a function". */
+  getCaughtCallErrorCount(): number;
   /** Returns the `targets` within the plain objects, arrays and functions of `root`. `readGetter` gives the value for a getter. */
   findMembers(
     root: object,

@@ -225,7 +225,7 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
     filter(predicate: (subject: any) => unknown, extra?: unknown) {
       if (extra !== undefined) refuseExtraArguments("filter", [extra]);
       const [table, index, conditions, isDescending, previous] = this.selection;
-      const next = compileFilter(predicate, {
+      const next = compileFilter(predicate, host, {
         checkPath: (path) => host.checkFieldPath(table, path),
         classifyConstant: (text) => host.classifyConstant(table, text),
       });
