@@ -95,6 +95,17 @@ func TestFunctionThatSomeModuleExportsMayAlsoBeElsewhere(t *testing.T) {
 	}, map[string]string{"users.ts": listModule, "_draft.ts": listModule, "node_modules/other/index.js": listModule}))
 }
 
+func TestSearchForNestedFunctionsReadsNoGlobalThroughAGetter(t *testing.T) {
+	t.Parallel()
+	files := map[string]string{"users.ts": listModule}
+	for name, getter := range map[string]string{
+		"process": "() => process", "fetch": "() => fetch", "window": "() => window", "prototype": "Object.setPrototypeOf(() => lazy, null)",
+	} {
+		files[name+".ts"] = `import "./users"; export const lazy = Object.defineProperty({}, "member", { enumerable: true, get: ` + getter + ` });`
+	}
+	require.NoError(t, loadLinkingApp(t, files, nil))
+}
+
 // A search in JavaScript would also use up the run time of the module.
 func TestSearchForNestedFunctionsAllocatesNothingForALargeExport(t *testing.T) {
 	t.Parallel()

@@ -15,7 +15,8 @@ type Member struct {
 }
 
 // FindMembers returns the targets that root contains, each with a shortest path. It follows the enumerable properties with string
-// names of plain objects, arrays and functions, but not of targets. readGetter returns the value for a property with a getter.
+// names of plain objects, arrays and functions, but not of targets. readGetter returns the value for a property whose getter
+// starts by reading a variable of an enclosing scope. Other getters are skipped: the read of a global variable can end the run.
 // The objects that it visits keep a reference until the run ends, since readGetter may run JavaScript.
 func (vm *VM) FindMembers(root Value, targets []Value, readGetter func(getter Value) (Value, error)) ([]Member, error) {
 	isTarget := map[Value]bool{}
@@ -33,6 +34,9 @@ func (vm *VM) FindMembers(root Value, targets []Value, readGetter func(getter Va
 		for _, property := range vm.listObjectProperties(current) {
 			value := property.value
 			if property.isGetter {
+				if !vm.startsWithClosureRead(value) {
+					continue
+				}
 				var err error
 				if value, err = readGetter(value); err != nil {
 					return nil, err
@@ -45,6 +49,15 @@ func (vm *VM) FindMembers(root Value, targets []Value, readGetter func(getter Va
 		}
 	}
 	return members, nil
+}
+
+func (vm *VM) startsWithClosureRead(function Value) bool {
+	address := getFunctionBytecode(vm.tls, function.toEngine())
+	if address == 0 {
+		return false
+	}
+	opcode := *at[byte](at[engine.TJSFunctionBytecode](address).Fbyte_code_buf)
+	return opcode == engine.EOP_get_var_ref0 || opcode == engine.EOP_get_var_ref || opcode == engine.EOP_get_var_ref_check
 }
 
 // searchEntry is the property name of the entry at parentIndex.

@@ -6,9 +6,9 @@ export const definitionStacks = new Map<unknown, string>();
 /** The bundler makes a getter like this for each member of `export * as name`. */
 const NAMESPACE_GETTER_PATTERN = /^\(\) => [\w$]+$/;
 
-/** Calls no getter of the app. */
+/** Calls only a getter that returns a variable. The host passes none that reads a global one. */
 const readNamespaceGetter = (getter: () => unknown) =>
-  NAMESPACE_GETTER_PATTERN.test(String(getter)) ? getter() : undefined;
+  NAMESPACE_GETTER_PATTERN.test(Function.prototype.toString.call(getter)) ? getter() : undefined;
 
 /** Returns the fields of `moduleDeclarations` in the server that describe functions. */
 export function describeDefinitions(module: Record<string, unknown>, host: Host) {
