@@ -103,6 +103,7 @@ func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
 	}
 	i.vm.SetLazySource(i)
 	i.vm.WatchUndefinedVariables(i.checkUndefinedVariable)
+	i.vm.WatchArgumentCounts(i.refuseArgumentCount)
 	i.vm.WatchBuilders(builderMethods, rangeSelectingMethods, i.checkOperand)
 	i.host = i.newHost()
 	contexts, err := i.callRuntime("install", i.host)

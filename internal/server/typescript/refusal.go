@@ -50,6 +50,11 @@ func (i *instance) refuseWithMessage(arguments []quickjs.Value) (quickjs.Value, 
 	return quickjs.Undefined, i.refuse(function.NewUsageError("%s", truncate(message, maxMessageBytes)))
 }
 
+// refuseArgumentCount fails the run, since Node.js allows more arguments, and might have given another result than a catch block.
+func (i *instance) refuseArgumentCount() error {
+	return i.refuse(function.NewUsageError("a call has more than the limit of %d arguments; use a loop instead of ... or apply()", quickjs.MaxArgumentCount))
+}
+
 func (i *instance) checkUndefinedVariable(name string) error {
 	if !slices.Contains(unsupportedGlobals, name) {
 		return nil

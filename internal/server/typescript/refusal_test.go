@@ -84,6 +84,8 @@ func TestParentCannotCatchALimitOfItsSubquery(t *testing.T) {
 		`for (const all = []; ; ) all.push(new Uint8Array(1 << 20))`: "app:child used more than the limit of 16 MiB",
 		`recurse(8000)`:                  overflowMessage,
 		`try { recurse(8000) } catch {}`: overflowMessage,
+
+		`Math.max(...Array(65535).fill(1))`: "limit of 65534 arguments",
 	} {
 		app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + `
 			const recurse = (depth) => (depth ? 1 + recurse(depth - 1) : 0);
@@ -96,6 +98,21 @@ func TestParentCannotCatchALimitOfItsSubquery(t *testing.T) {
 			assert.Contains(t, thrown.Message+thrown.Detail, expected, body)
 		}
 	}
+}
+
+func TestLimitOfArgumentsCannotBeCaught(t *testing.T) {
+	t.Parallel()
+	for _, call := range []string{
+		`Math.max(...list)`, `[].push(0, ...list.slice(1))`, `new Array(...list)`, `new (class extends Array {})(...list)`,
+		`Math.max.apply(null, list)`, `String.fromCharCode.apply(null, new Uint8Array(list))`,
+		`Reflect.apply(Math.max, null, list)`, `Reflect.construct(Array, list)`,
+	} {
+		app := newTestApp(t, `const attempt = (count) => { const list = Array(count).fill(1); try { return Boolean(`+call+`) } catch { return "caught" } };
+			export const within = query(() => attempt(65534)), above = query(() => attempt(65535));`)
+		assert.Contains(t, app.requireThrown("app:above").Message, "limit of 65534 arguments", call)
+		assert.Equal(t, "true", app.requireValue("app:within", "{}"), call)
+	}
+	require.Equal(t, `"RangeError"`, evaluateQuery(t, `try { Array.apply(null, [-1]) } catch (error) { return error.name }`))
 }
 
 func TestFeatureTestsDoNotFailTheRun(t *testing.T) {

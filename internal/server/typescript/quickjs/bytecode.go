@@ -103,6 +103,9 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	if a.operands != nil && a.hasOpcode[engine.EOP_catch] {
 		a.rewriteFunction(insertCatchHooks)
 	}
+	if a.hasOpcode[engine.EOP_apply] {
+		a.rewriteFunction(insertSpreadChecks)
+	}
 }
 
 // isOwnNameRedeclared reports whether a function expression has an argument or a variable of scope 0 with its own name.

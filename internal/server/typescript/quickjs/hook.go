@@ -43,8 +43,12 @@ func callHook(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, argumentCoun
 		result, err := getVM(context).checkOperands(OperandUse(operation-firstOperandOperation), arguments[:2])
 		return convertHostResult(tls, context, result, err)
 	}
-	if operation == engine.EOP_catch {
+	switch operation {
+	case engine.EOP_catch:
 		getVM(context).recordCaughtException(arguments[0])
+		return Undefined.toEngine()
+	case engine.EOP_apply:
+		getVM(context).checkSpreadArguments(arguments[0])
 		return Undefined.toEngine()
 	}
 	if operation >= engine.EOP_lt {

@@ -66,6 +66,15 @@ func getFunctionBytecode(tls *libc.TLS, value engine.TJSValue) uintptr
 //go:linkname convertFunctionToStringInEngine modernc.org/libquickjs._js_function_toString
 func convertFunctionToStringInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue
 
+//go:linkname callFunctionApplyInEngine modernc.org/libquickjs._js_function_apply
+func callFunctionApplyInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
+
+//go:linkname callReflectApplyInEngine modernc.org/libquickjs._js_reflect_apply
+func callReflectApplyInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue
+
+//go:linkname callReflectConstructInEngine modernc.org/libquickjs._js_reflect_construct
+func callReflectConstructInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue
+
 //go:linkname findLineNumber modernc.org/libquickjs._find_line_num
 func findLineNumber(tls *libc.TLS, context, bytecode uintptr, offset uint32, column uintptr) int32
 

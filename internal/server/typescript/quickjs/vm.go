@@ -73,6 +73,7 @@ type VM struct {
 	speciesGetter          uintptr // the original one of Array
 	hookClassCount         engine.TJSClassID
 	checkUndefinedVariable func(name string) error
+	newArgumentCountError  func() error
 	lazySource             LazySource
 	asyncState
 	operandWatch
