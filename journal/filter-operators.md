@@ -92,9 +92,12 @@ No exact rule is left for either list. Each entry has a twin with the opposite i
 | `by.a && by.b`, meant as `q.and`, with `by.a` used elsewhere | `north && isCheap(q)`, meant as "if there is such a condition" |
 | `coalesce(q.field("truck"), q.field("depot"))` | `findTruck(q) ?? q.field("depot")` in a helper |
 | `by.a \|\| by.b` | `byName[view] \|\| byName.open` |
+| `by.a \|\| q.not(false)` | `byName[view] \|\| q.not(false)` |
+| `q.eq("north", args.name)`, `q.gt(args.name, args.name)` | `q.eq("admin", user.role)`, `q.gt(args.end, args.start)` |
+| `q.eq(args.path, "x")` for "tags.0" | `q.eq(user.label, "x")` |
 | `by.a \|\| SHOW_ALL` | `byName[view] \|\| MATCH_ALL` |
 
-- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
+- **Not detected** (`TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows`): a field name from data beside another field, as the second operand, as both, or as a path into an array; a literal condition after `||`; and `&&`, `!`, `??` or `if` on a stored expression that the filter also uses.
 - **Refused although valid** (`TestKnownIssueValidFilterThatEqualsAMistakeIsRefused`): `condition || fallback` with a fallback that depends on the row or the call or is a named `true`, which works while the condition is absent; `field ?? literal` at a row
   without the field; the second twin above; and a range that reaches the `return` only through a helper.
 

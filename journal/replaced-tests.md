@@ -235,3 +235,11 @@ A model that wrote neither a6d18b2d nor 2e70202b compared their tests with the p
 | `TestLargeCallFitsBesideLargeSubscriptions` | It replaces an expected failure | Stricter: the same call beside the same subscriptions must get its reply, also in two frames with updates between them |
 | `TestHeartbeatsKeepAnActionAfterAnotherServerBehindItsLoadBalancerFallsSilent` | It replaces an expected failure, and its server sends heartbeats | It fails if bytes do not restart the timeout, and without a timeout. But it was weaker: the old case without heartbeats still fails, and nothing ran it. **Restored** as `TestKnownIssueSilentServerEndsActionsWhoseHeartbeatsAreBuffered` |
 | The mock of `fetch` in `actions.test.ts` | Its value omits the query of the URL | As strict: host and path are still compared, and a new case asserts the whole URL. That case fails without the parameter, and if bytes do not restart the timeout |
+
+## Defaults in filters
+
+A model that did not write b73c5a21 compared its tests with the predecessors.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestDefaultThatIsConstantOrOnlyTestedIsAccepted` | Five cases moved back to `TestKnownIssueValidFilterThatEqualsAMistakeIsRefused` | Right, although five valid filters are refused again. Two end in a named `true`, and three in a field with the default `null`; the same code can be a mistake. On the parent commit, the five such mistakes that b73c5a21 added to `TestAlternativeThatResemblesAConstantFailsTheRun` all select rows without an error. The moved cases still run with the same expected rows, and may give only those rows or a refusal. The known issues name both forms |

@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -276,16 +277,21 @@ func TestOperandThatNoRowCanHoldFailsTheRun(t *testing.T) {
 	})
 }
 
-func TestNameOfAnArrayFieldWithoutTheBuilderFailsTheRun(t *testing.T) {
+// loadTaggedApp has a row with the tags ["cold"], and a query that compares path with "cold" without q.field.
+func loadTaggedApp(t *testing.T, path string) *testApp {
 	app, err := loadApp(t, writeApp(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
 			export default defineSchema({ loads: defineTable({ id: v.string(), tags: v.array(v.string()) }).primaryKey(["id"]) });`,
 		"app.ts": testImports + `export const seed = mutation(({ db }) => db.insert("loads", { id: "a", tags: ["cold"] }));
-			export const list = query(({ db }) => db.query("loads").filter((q) => q.eq(JSON.parse('"tags"'), "cold")).collect());`,
+			export const list = query(({ db }) => db.query("loads").filter((q) => q.eq(JSON.parse('"` + path + `"'), "cold")).collect());`,
 	}), defaultLimits)
 	require.NoError(t, err)
 	app.requireValue("app:seed", "{}")
-	require.Contains(t, app.requireThrown("app:list").Message, "the first names a field")
+	return app
+}
+
+func TestNameOfAnArrayFieldWithoutTheBuilderFailsTheRun(t *testing.T) {
+	require.Contains(t, loadTaggedApp(t, "tags").requireThrown("app:list").Message, "the first names a field")
 }
 
 func TestCheckedLogicalOperatorsKeepTheirResults(t *testing.T) {
@@ -306,6 +312,13 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 		`filter((q) => q.and(q.eq(name, value), isCheap(q)))`:                                                                      `"a"`,
 		`filter((q) => { const by = { a: isNorth(q), b: isCheap(q) }; return q.or(by.a && by.b, q.and(by.a, false)) })`:            `"a"`,
 		`filter((q) => { const coalesce = (a, b) => a ?? b; return q.eq(coalesce(q.field("truck"), q.field("depot")), "north") })`: `"a"`,
+
+		// A literal condition is taken as a default.
+		`filter((q) => { const by = { a: isNorth(q) }; return by.a || q.not(false) })`: `"abc"`,
+
+		// The name of the field is the second operand, or equals the other one.
+		`filter((q) => q.eq("north", name))`: `"ab"`,
+		`filter((q) => q.gt(name, name))`:    `"abc"`,
 	} {
 		var violation error
 		if result := selectRows(t, selection)[0]; result[0] == '"' && result != expected {
@@ -313,6 +326,15 @@ func TestKnownIssueMistakeThatEqualsAValidFilterSelectsWrongRows(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, violation)
 	}
+
+	// The path leads into an array, so it names no field.
+	outcome, err := loadTaggedApp(t, "tags.0").run("app:list", "{}")
+	require.NoError(t, err)
+	var violation error
+	if outcome.Thrown == nil && string(outcome.Value) == "[]" {
+		violation = errors.New(`q.eq(path, "cold") with the path "tags.0" selected no rows, expected the row a or an error`)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // Each resembles a mistake that the tests above refuse.
