@@ -52,8 +52,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 	needsFreshStamp := !isResolved
 	if isResolved {
 		class := e.executor.getClass(e.request.Function)
-		// A charge has the time of its snapshot, so an older one would refill the allowance early.
-		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load()) || e.getRateLimit() != nil
+		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load())
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
 	e.permit = w.AcquirePermit()
@@ -67,6 +66,11 @@ func (e *execution) RunJob(w *batch.Worker) {
 			return
 		}
 		e.releasePrediction()
+	}
+	// A charge has the time of its snapshot, so an old one would refill the allowance early. A call that waits for keys gets a later one.
+	if e.getRateLimit() != nil {
+		t.restartMember(&e.member)
+		return
 	}
 	x.runAttempt(w)
 }

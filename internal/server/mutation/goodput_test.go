@@ -74,11 +74,15 @@ func measureGoodput(t *testing.T, writerCount int, editRequest func(*Request)) i
 		catalog      functiontest.Catalog
 		servers      []*Executor
 	)
-	catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+	compute := func(call *function.Call) {
 		call.Arguments = []byte(`"\u0003hot"`)
 		coreIdleTime = max(coreIdleTime, h.Now()) + 15*time.Millisecond
 		host.Sleep(h, coreIdleTime-h.Now())
-	}))
+	}
+	program := newSlowProgram(compute)
+	program["limited"] = newSlowProgram(compute)["slow"]
+	program["limited"].RateLimit = &function.RateLimit{Count: 10_000, Period: time.Second}
+	catalog.SetProgram(0, program)
 	h.Go(func() {
 		store := newFaultyStore(h)
 		store.grantReservations()
@@ -134,6 +138,12 @@ func TestSlowWritersOfOneRowKeepTheirGoodput(t *testing.T) {
 
 func TestSlowWritersWithDistinctArgumentsKeepTheirGoodput(t *testing.T) {
 	require.NoError(t, checkGoodput(t, setDistinctArguments))
+}
+
+// Without predictions, the discarded first runs leave a tenth of the capacity.
+func TestSlowWritersWithARateLimitFollowPredictions(t *testing.T) {
+	setLimitedFunction := func(request *Request) { request.Function, request.Caller.Name = "limited", request.ID.String() }
+	require.Greater(t, 2*measureGoodput(t, 600, setLimitedFunction), measureGoodput(t, 1, setLimitedFunction))
 }
 
 func TestQueueOfOneRowDelaysNoOtherRowOfItsFunctionWhileProcessorsAreFree(t *testing.T) {
