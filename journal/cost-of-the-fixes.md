@@ -64,3 +64,22 @@ On the fleet, the oracle's failure cost 4.5 s where `7038974d` had needed 1.0 s 
 | `cut-server-from-oracle` | 583 / 348; 845 / 352; 880 / 403 | 580 / 384; 579 / 346; 846 / 337 |
 
 No regression shows with five storage nodes. That does not explain the figure at 60.
+
+## The last fixes
+
+`7038974d` and `e25d4628` alternated at scale 0.13 on 8 cores, with the first command above. No run had a violation, a refusal or a late update. CPU per commit was not kept.
+
+| Build | Claim to board p50 / p99, ms | Peak memory: storage; servers, MiB | Steal, s |
+|---|---|---|---|
+| `7038974d` | 40 / 227; 18.1 / 64; 18.9 / 68 | 2,447 to 2,562; 3,865 to 3,891 | 7; 0; 5 |
+| `e25d4628` | 22.1 / 81; 23.4 / 82; 19.7 / 72 | 2,430 to 2,476; 3,888 to 3,902 | 0; 0; 0 |
+
+The fixed build's median run is 17% slower at p50 and 19% at p99, which is within the release's range. Both carry that scale.
+
+`58ecc2da` and `e25d4628` then alternated in `overload`, with three clusters at a time. The host took so much that the pairs compare nothing: 2,251, 415 and 400 s from the first, whose first run reached its timeout, and 661, 338 and 2 s from the second.
+
+| Goodput a second; of the capacity | `58ecc2da` | `e25d4628` |
+|---|---|---|
+| Go, 5x | 3,912, 4,949; 116, 169% | 3,358, 3,324, 6,243; 94, 94, 112% |
+| TypeScript, 2x | 2,741, 3,018; 138, 136% | 2,116, 1,936, 3,949; 102, **76**, 99% |
+| TypeScript, 5x | 2,563, 2,859; 122, 152% | 1,691, 1,766, 3,179; 95, **67**, **80%** |

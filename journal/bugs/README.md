@@ -9,9 +9,11 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [An aborted mutation's optimistic update reached the next user](aborted-update-reaches-next-user.md)
 - [A call of an action wrote nothing, and nobody was told](action-call-is-lost-silently.md)
 - [An action dropped the rest of a callback that it had not awaited](action-drops-unawaited-callback.md)
+- [An action kept the body of every `fetch` until it ended](action-keeps-dropped-values.md)
 - [The replies of actions, and their growth, escaped the shares](action-memory-not-charged.md)
 - [An action's result reached the next user](action-result-reaches-next-user.md)
 - [A scheduled action had its effect on a server that could not record it](action-starts-where-it-cannot-finish.md)
+- [An action's timers took quadratic time](action-timers-take-quadratic-time.md)
 - [An action on a silent server never ended](action-waits-for-silent-server.md)
 - [A drained node became active after a swap of addresses](address-swap-erases-drain.md)
 - [Admission refuses mutations on paths of over 250 ms (partly open)](admission-limits-long-paths.md)
@@ -20,8 +22,10 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [One anonymous client kept the others of its address waiting](anonymous-clients-share-a-queue.md)
 - [An answered `fetch` with a signal was disconnected when its action returned](answered-fetch-is-disconnected.md)
 - [`localeCompare` sorted by Unicode 6.2](apostrophe-collation.md)
+- [Large appends kept their smallest window on a long path](append-window-on-long-path.md)
 - [An archive without `archive.json` was healthy, and could not be restored](archive-without-marker.md)
 - [Two archives with equal names shared one hold](archives-share-a-hold.md)
+- [Code could catch the engine's limit of arguments](argument-limit-was-catchable.md)
 - [An assignment before `const` threw a `TypeError`](assignment-before-const.md)
 - [Requests to a completed async generator never settled](async-generator-queue.md)
 - [`return()` through `yield*` left the inner iterator open](async-yield-star.md)
@@ -37,6 +41,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A backup restored into a cluster that misread its records](backup-lacks-cluster-version.md)
 - [`BigInt.asUintN` returned negative values](bigint-as-uint.md)
 - [A comparison of a negative bigint and a negative float was reversed](bigint-comparison.md)
+- [A bigint in a filter expression selected wrong rows](bigint-operand-selects-wrong-rows.md)
 - [A function in a block assigned to a later `let`](block-function-before-let.md)
 - [A Go mutation that blocked stopped its function for all callers](blocked-go-mutation-stops-its-function.md)
 - [A Go query that blocked never ran again](blocked-go-query-never-runs-again.md)
@@ -90,6 +95,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Mutations were refused after a wrong clock was corrected](corrected-clock-refused.md)
 - [After a server's clock was corrected, every mutation of its clients failed](corrected-server-clock-fails-mutations.md)
 - [The exit for a corrupt file did not name it](corrupt-log-not-named.md)
+- [Concurrent mutations that count rows and insert one collapsed](count-then-insert-collapses.md)
 - [A test of power losses deadlocked](crash-clone-deadlock.md)
 - [A stepped range of weekdays counted Sunday twice](cron-counts-sunday-twice.md)
 - [A cron job lost runs when daylight saving began](cron-skips-dst-day.md)
@@ -105,7 +111,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`node decommission` approved a node that had rejoined as a new store](decommission-reports-replaced-store.md)
 - [Default values and the body used separate copies of a parameter](default-parameter.md)
 - [Proxies with their defaults broke commands and pages](default-proxies-break-commands.md)
-- [Listeners that defer their work start the next stale state (open)](deferred-listeners-loop-stale.md)
+- [Listeners that defer their work start the next stale state](deferred-listeners-loop-stale.md)
 - [An aborted lock in the job queue put the only server on standby](deferred-lock-causes-standby.md)
 - [A Go server that is delayed before its first write replaces a later build of 9c81c87](delayed-first-write-replaces-later-old-version.md)
 - [Delayed copies of requests for intents stopped a server's change feed](delayed-poll-stops-feed.md)
@@ -113,6 +119,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A deploy during a storage outage failed with `internal`](deploy-during-outage-internal.md)
 - [A deploy during a run was late without a stale notice](deploy-during-run-late-without-stale.md)
 - [A deploy ignored a router or recurring jobs that were not exported](deploy-ignored-declarations.md)
+- [A deploy took most functions from a server with less free memory](deploy-leaves-partial-bundle.md)
 - [A deploy stopped all calls while the servers loaded its bundle](deploy-stalls-all-servers.md)
 - [A delayed reply dated a deploy before its command began](deploy-start-backdated.md)
 - [After a deploy, a query waited for a lost region that only its old code read](deploy-waits-for-old-read-set.md)
@@ -162,6 +169,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A finished export was gone after a power loss](export-lost-at-power-loss.md)
 - [An export beside a lost region can lack a commit and have later ones](export-omits-earlier-commit.md)
 - [An export replaced a file that appeared while it ran](export-overwrites-without-force.md)
+- [The search of exports called a getter of the app](export-search-called-getter.md)
 - [An export beside a lost region held half of a wide transaction](export-splits-wide-transaction.md)
 - [A CSV export did not mark decimal text that a spreadsheet alters](export-unmarked-numbers.md)
 - [Rows that awaited a longer lifetime were removed if no server ran](extension-protection-expires.md)
@@ -170,6 +178,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A server did not start while its identity provider was down](failed-discovery-ends-server.md)
 - [A storage that began to fail blocked the queue](failed-storage-blocks-queue.md)
 - [`fetch` behaved as `net/http` does](fetch-had-go-defaults.md)
+- [A filter expression within `try` selected all rows or none](filter-catch-hid-builder.md)
 - [A filter expression or a range silently dropped a condition](filter-ignored-condition.md)
 - [Filters that the check missed gave wrong rows](filter-operator-on-field.md)
 - [`||` on stored conditions, and a field name from data, selected wrong rows](filter-or-on-stored-conditions.md)
@@ -242,6 +251,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Two hot regions can keep one leader while a store leads none](hot-leaders-local-optimum.md)
 - [Repeated writes to a large row ended the patching of its readers](hot-row-was-not-patched.md)
 - [A hot write delays its bystanders on the fleet (open)](hot-write-delays-bystanders.md)
+- [The manual did not say that the indexes behind a hotfix become active](hotfix-leaves-active-indexes.md)
 - [After a hotfix during a Go index build, no bundle could be deployed](hotfix-orphans-go-index.md)
 - [Code went live before an index whose name had a letter outside ASCII](hotfix-precedes-its-index.md)
 - [Hydration used the live connection state](hydration-uses-live-state.md)
@@ -273,6 +283,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The clients of an isolated zone moved late, beside the backlog of the outage](isolated-zone-moves-late.md)
 - [A chain of iterators overflowed the Go stack](iterator-chain-crash.md)
 - [A backlog of jobs kept the key of every due job](job-backlog-keeps-every-key.md)
+- [A burst of jobs on one row collapsed, and stopped all other jobs](job-burst-on-one-row.md)
 - [A job that was canceled during an unfinished restore ran](job-commands-during-restore.md)
 - [`job list` could not finish beside a lost region](job-list-stops-at-lock-in-doubt.md)
 - [A job ran while `isPast` of its due time was false](job-runs-before-its-time-is-past.md)
@@ -283,8 +294,8 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A token waited for a second fetch of a key that had arrived](known-key-refused.md)
 - [A labeled function caused a `SyntaxError`](labeled-function.md)
 - [A copy that missed a move waited for a deleted replica](lagging-copy-after-move-has-no-leader.md)
-- [A large call closes a connection that is full of subscriptions (open)](large-call-closes-full-connection.md)
-- [A large mutation on a slow link never commits (open)](large-commit-on-slow-link.md)
+- [A large call closed a connection that was full of subscriptions](large-call-closes-full-connection.md)
+- [A large mutation on a slow link never committed](large-commit-on-slow-link.md)
 - [Overlapping large commits kept a region from splitting](large-commits-prevent-split.md)
 - [Some large integers were stored as other integers](large-integer-rounded.md)
 - [Large queries got nearly all large mutations refused](large-queries-starve-large-mutations.md)
@@ -297,6 +308,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A late batch undid writes after the import of an edited file](late-batch-undoes-next-import.md)
 - [A copy that started late waited for a discarded copy](late-copy-waits-for-discarded-copy.md)
 - [A mutation that could not be stored ran after a later one](late-key-reorders-queue.md)
+- [A late manifest left a damaged full backup in an archive](late-manifest-damages-archive.md)
 - [A query that outlasted its connection left a memory charge](late-reply-leaks-charge.md)
 - [Results were late without a stale notice](late-result-without-stale.md)
 - [A subscription without a first result could wait 3 s for its stale notice](late-stale-before-first-result.md)
@@ -327,6 +339,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [One user's long first run blocked the other users of a query](long-run-blocks-other-users.md)
 - [Validation outlasted the timeout of its locks](long-validation-times-out.md)
 - [A longer lifetime applied although it was refused, and missed rows although it was accepted](longer-lifetime-precedes-its-deploy.md)
+- [A longer lifetime brought back rows that had expired](longer-lifetime-revives-rows.md)
 - [A closure in a loop saw the next iteration's variable](loop-closure.md)
 - [The runbook for a lost majority brought back deleted rows](lost-majority-runbook-restores-deleted-rows.md)
 - [A lost region of the job queue stopped all later jobs](lost-queue-region-stops-jobs.md)
@@ -348,7 +361,8 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A missing or shortened Pebble log left a gap in the rows](missing-pebble-log.md)
 - [One file was read with both decimal separators](mixed-decimal-separators.md)
 - [A move that met a merge blocked all changes of a region's membership](move-during-merge.md)
-- [After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)](move-waits-after-outage.md)
+- [A `region move` to a dead node blocked the repair of its region](move-to-dead-node-blocks-repair.md)
+- [After a storage outage, clients of an isolated server wait over 3 s beside a working one](move-waits-after-outage.md)
 - [All readers of a row ran at its former expiry](moved-expiry-ran-all-readers.md)
 - [Balancing undid `region move` after a change of leader](moved-region-loses-pin.md)
 - [After a zone's isolation, each moving client dialed every server](moves-dial-every-server.md)
@@ -367,7 +381,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`Eq(nil)` missed the rows whose indexed map element was a nil pointer](nil-map-element-was-not-found.md)
 - [`NODE_ENV` was `development` in production](node-env-was-development.md)
 - [In Node, a group above 100 MiB never arrived](node-large-group-livelock.md)
-- [A Node.js process loses its queued mutations when it ends (open)](node-queue-in-memory.md)
+- [A Node.js process loses its queued mutations when it ends (an assumption)](node-queue-in-memory.md)
 - [A queue from an offline start was deleted after a restart](offline-queue-deleted-after-restart.md)
 - [A retry ran again after the restore of a version 1 backup](old-backup-retry-runs-twice.md)
 - [A client of 9c81c87 repeated its own mutation after a newer client had sent it](old-client-repeats-claimed-record.md)
@@ -392,7 +406,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Every request waited for a relay that was down](only-relay-down.md)
 - [A pinned value from before an outage was shown as current](optimistic-pin-clears-stale.md)
 - [An optimistic update was applied over its own commit](optimistic-update-shown-twice.md)
-- [Without Web Locks, another tab overtakes a mutation that is only in memory (open)](other-tab-overtakes-unstored-mutation.md)
+- [Without Web Locks, another tab overtakes a mutation that is only in memory](other-tab-overtakes-unstored-mutation.md)
 - [A deploy that started during an outage was refused as older than the previous one](outage-backdates-deploy.md)
 - [An outdated result ended `stale` until the next check](outdated-result-ends-stale.md)
 - [An outdated store at a new address leaves a silent node behind](outdated-store-leaves-its-old-address.md)
@@ -408,6 +422,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [`loadMore` in an outage cleared `isStale` and froze optimistic updates](paginated-load-more-state.md)
 - [A paginated list showed duplicates after its order flipped](pagination-order-change.md)
 - [A paginated list stayed failed after a deploy was rolled back](paginator-ends-after-rollback.md)
+- [A parent caught the memory limit and the stack overflow of its subquery](parent-catches-subquery-limit.md)
 - [Large calls took a server and its storage nodes beyond `--memory`](parts-exceed-memory-budget.md)
 - [A patch with a class instance wrote nothing](patch-ignores-getters.md)
 - [The delay of a re-run and the silence of its server add up](pause-adds-to-server-delay.md)
@@ -418,7 +433,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [Stalled clients kept their link congested, and left healthy servers](pings-keep-a-link-congested.md)
 - [A reload on plain HTTP lost the queue](plain-http-queue-in-memory.md)
 - [A test of the VM pool failed by chance](pool-test-depends-on-chance.md)
-- [54 powers of two print with an extra digit (open)](power-of-two-digits.md)
+- [54 powers of two print with an extra digit (an assumption)](power-of-two-digits.md)
 - [Prefetched rows counted against the read limit](prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](prefetch-waits-for-unread-lock.md)
 - [The cancellation of presumed mutations was lost](presumed-cancellation-is-lost.md)
@@ -435,6 +450,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The filter of key groups took prefix ranges over 80 bytes](range-filter-exceeds-bytes.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](range-until-now-starves.md)
 - [A loop over `near` or `search` missed a row that the mutation had written](ranked-loop-missed-written-row.md)
+- [A rate limit admitted one call too many after an outage](rate-limit-refills-by-stale-stamp.md)
 - [The client never connected in React Native](react-native-globals.md)
 - [A readiness check delayed the exit of a stopped server](readiness-check-delays-exit.md)
 - [The callbacks that ended a stale state started the next one](recovery-callbacks-loop-stale.md)
@@ -460,6 +476,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [After a reload, another user's first token did not cancel presumed mutations](reload-hides-other-users-token.md)
 - [The scenario `removed-leader` missed its setup in 1% of seeds](removed-leader-setup.md)
 - [A repair did not end under sustained writes](repair-never-ends-under-writes.md)
+- [A repair never ended on a link of 10 to 40 Mbit/s](repair-on-slow-link.md)
 - [A repair started again after its recipient restarted](repair-starts-again.md)
 - [A new call of a Go query got an old timeout after its row had been repaired](repaired-row-keeps-function-timeout.md)
 - [A repeated request was told "the action did not start" after the action had run](repeated-action-was-told-it-did-not-start.md)
@@ -496,7 +513,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A resume on the same server ran its query again](resume-repeats-its-query.md)
 - [Resumed subscriptions were refused for load](resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](retry-timer-subscribes-after-close.md)
-- [The request id in a rewritten record of 9c81c87 expires unsent (open)](rewritten-id-expires-unsent.md)
+- [The request id in a rewritten record of 9c81c87 expires unsent](rewritten-id-expires-unsent.md)
 - [A rollback that was still scanning replaced a later build of 9c81c87](rollback-replaces-later-old-deploy.md)
 - [A route was chosen by one reading of a request, and its handler used another](routes-trusted-unchecked-input.md)
 - [A row was absent until the rewrite of a longer lifetime reached it](row-absent-during-extension.md)
@@ -538,7 +555,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [One caller's costly re-runs delayed another caller's cheap one](slow-reruns-delay-bystander.md)
 - [A slow server kept its clients, since its pushes were rarely late](slow-server-is-never-late.md)
 - [A slow server kept its event streams, and shed its other clients too late](slow-server-keeps-clients.md)
-- [Slow `Stale` callbacks delay the marks of other subscriptions (open)](slow-stale-callbacks-delay-marks.md)
+- [Slow `Stale` callbacks delay the marks of other subscriptions](slow-stale-callbacks-delay-marks.md)
 - [A slow storage let a new mutation overtake the stored queue](slow-storage-reorders-queue.md)
 - [Two slow voters of the system region delayed every timestamp](slow-system-voters.md)
 - [A small disk received replicas with under 2 GiB free](small-disk-has-no-reserve.md)
@@ -575,6 +592,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A quiet stream could not resume after a partition of minutes](stream-loses-hold-in-partition.md)
 - [A stream could not resume once one of its tables was dropped](stream-of-dropped-table.md)
 - [Two subqueries of one parent evicted each other](subqueries-evicted-each-other.md)
+- [Go's goodput in overload seemed to have fallen](suspected-loss-of-overload-goodput.md)
 - [After a suspension, listeners learned late that their result was stale](suspension-delays-stale-notice.md)
 - [A follower that swept during a resumable snapshot brought a deleted row back](sweep-during-snapshot.md)
 - [A sweep missed the last writes of a period](sweep-misses-last-writes-of-a-period.md)
@@ -600,7 +618,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [A transaction returned the result of its last run, and not of the run that committed](transaction-returns-result-of-last-run.md)
 - [Transactions in doubt got the writes of healthy regions refused](transactions-in-doubt-refuse-writes.md)
 - [Import and export waited without end for a paused server](transfer-hangs-on-paused-server.md)
-- [A truncated CSV file is imported (open)](truncated-csv.md)
+- [A truncated CSV file is imported (an assumption)](truncated-csv.md)
 - [Two nodes of one region could both be drained](two-drained-nodes-lose-majority.md)
 - [Clients waited for each silent server in turn](two-silent-servers.md)
 - [Uncached queries wait once when a region fails (open)](uncached-query-waits-for-lost-region.md)
@@ -620,6 +638,7 @@ Each file says how the bug was found, its cause, its fix and its test. The [know
 - [The upgrade ended the change streams of a restored cluster](upgrade-ends-streams-of-restored-cluster.md)
 - [After an upgrade, one lost region blocked all mutations of a new server](upgrade-lost-region-blocks-mutations.md)
 - [A stored bundle that does not load blocked the whole database](upgrade-unloadable-bundle.md)
+- [Valid filters were refused, some only for certain data](valid-filter-is-refused.md)
 - [`restore --verify-only` read only the newest state of an archive](verification-skips-older-files.md)
 - [A cache miss ended the server if a Go query used its context from another goroutine](void-run-panicked-in-goroutine.md)
 - [A clone of a volume can replace its original](volume-clone-replaces-original.md)

@@ -32,3 +32,6 @@ A window of bytes instead of parts would leave one row of 2 MiB, and the values.
 
 A run also abandons a read after 400 ms and sends it again, so that it can [leave a lost region](../lost-regions.md). The first reply still crosses the link and delays the feed, which can end the run too.
 Back-to-back queries of rows of 900 kB took 3.8 to 7.6 s each at 8 Mbit/s, instead of 0.95 s. `TestKnownIssueRunRepeatsALargeReadOnASlowLink` shows the second copy. No fix was tried: it needs a read that another task can continue, which `kv.Store` lacks.
+
+An independent test also found that the reads of a change stream or continuous backup end the grace period of a small participant, so a mutation of 3 MB in two regions does not commit at 8 Mbit/s beside either.
+Keeping the period would delay that stream by up to 10 s. At 2 Mbit/s, mutations of 500 kB sometimes failed for 30 s when the shaper passed bursts of 64 KB; the cause is unknown. Neither case has a test of its own.
