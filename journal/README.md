@@ -95,6 +95,7 @@ the [manual](../README.md#documentation) describes the present. [bugs/](bugs/REA
 - [The push path](pushes.md)
 - [The range cache](range-cache.md)
 - [Rate limits, and measuring each function](rate-limits.md)
+- [The checks after the last fixes](release-checks.md)
 - [Replaced tests](replaced-tests.md)
 - [Where the request record lives](request-records.md)
 - [The cost of a re-run](rerun-cost.md)
